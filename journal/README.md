@@ -14,6 +14,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [names.md](names.md) | Offers carry a few keyed bytes for each page, not its digest |
 | [claims.md](claims.md) | A claim is never released; whoever is disappointed takes it over |
 | [resends.md](resends.md) | Counting resends: three hosts know of each crossing |
+| [refusals.md](refusals.md) | Every refusal of a move, and how the dry run learns of it |
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
 | [similarity.md](similarity.md) | Below the floor: a corpus of real memory, bases, effort, `--cpu`, and runs of names |
 | [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |

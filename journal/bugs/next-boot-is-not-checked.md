@@ -3,5 +3,5 @@ Cause: arrival. State: fixed.
 
 **How it showed.** Its persistent definition had a local disk that the running domain lacked. The drain moved it, and said "safe".
 **What caused it.** Needs came only from the live XML.
-**The fix.** They come from both, as far as the source meets them itself. The CPU of the next boot is still not checked.
+**The fix.** They come from both, as far as the source meets them itself.
 **The test.** `tests/e2e/test_domain_disks.py::test_a_path_that_leads_to_another_disk_is_refused`

@@ -53,6 +53,8 @@ class Vmm {
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
+  // For a dry run: that, or what each attempt would fail on if the guest were moved now.
+  virtual std::string foresee_refusal() { return why_unmovable(); }
   // Whether memory() no longer has the process's RAM blocks, so that it must be adopted again.
   virtual bool has_other_memory() { return false; }
 

@@ -29,6 +29,11 @@ def image(path, content, size=1 << 20):
     return path
 
 
+def base_image(path, content):
+    """Its content is where the sample of a plan does not look, so only a move can see it."""
+    return image(path, "\0" * (81 << 16) + content, 8 << 20)
+
+
 def local(lab, host):
     """Where that host's own IMAGES is."""
     return lab.layout.host(host).libvirt / "lib/libvirt/images"
@@ -120,20 +125,24 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
 def test_what_only_the_open_files_show_aborts_the_move(lab):
     fleet = fleet_with_local_images(lab)
     for host in fleet.uris:
-        image(local(lab, host) / "base.img", "May" if host == SOURCE else "June")
-        for name in ("data.raw", "late.img"):
-            image(local(lab, host) / name, host)
-    gate = f"touch {lab.folder}/at-gate; until [ -e {lab.folder}/open ]; do sleep 0.05; done"
-    hook = ["sh", "-c", f'[ "$GANGWAY_GUEST" != late ] || {{ {gate}; }}']
+        base_image(local(lab, host) / "base.img", "May" if host == SOURCE else "June")
+        image(local(lab, host) / "late.img", host)
+        image(lab.layout.guests / host / "data.raw", host)
+        (local(lab, host) / "data").symlink_to(lab.layout.guests / SOURCE)
+    gate = f"cd {lab.folder}; touch at-gate-$GANGWAY_GUEST; until [ -e open ]; do sleep 0.05; done"
+    hook = ["sh", "-c", f'[ "$GANGWAY_GUEST" = other-base ] || {{ {gate}; }}']
     fleet.configure([SOURCE], "hooks", before_move=hook, timeout="45s")
     disks = {
         "other-base": qcow2(lab, "other-base", "-b", f"{IMAGES}/base.img", "-F", "raw"),
-        "data-file": qcow2(lab, "data-file", "-o", f"data_file={IMAGES}/data.raw"),
+        "data-file": qcow2(lab, "data-file", "-o", f"data_file={IMAGES}/data/data.raw"),
         "late": "",
     }
     start_all(fleet, disks)
     lab.start_drain("r01")
-    wait_for((lab.folder / "at-gate").exists)
+    wait_for(lambda: len(list(lab.folder.glob("at-gate-*"))) == 2)
+    for host in fleet.uris:
+        (local(lab, host) / "link").symlink_to(lab.layout.guests / host)
+        (local(lab, host) / "link").replace(local(lab, host) / "data")
     fleet.domain(SOURCE, "late").attachDevice(disk(f"{IMAGES}/late.img"))
     (lab.folder / "open").touch()
 
@@ -173,7 +182,7 @@ def test_a_copy_that_is_overwritten_and_keeps_its_time_is_read_again(lab):
 
     def write_base(hosts, content):
         for host in hosts:
-            os.utime(image(local(lab, host) / "base.img", content), (1e9, 1e9))
+            os.utime(base_image(local(lab, host) / "base.img", content), (1e9, 1e9))
 
     write_base(fleet.uris, "May")
     base = ("-b", f"{IMAGES}/base.img", "-F", "raw")

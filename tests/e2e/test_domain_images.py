@@ -88,12 +88,16 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
         replace(path)
     assert drain.wait(300) == 3
     kept = wait_for(lambda: re.search(r"own image is (/proc/\S+)", fleet.log(SOURCE)), 120)[1]
-    assert guest.states()["r01"] == "paused" and lab.log("linkless")[-1]["event"] == "pause"
     link.unlink()
+    assert not list(images.glob(".gangway-*"))
+    if "GANGWAY_LAB_OVERLAY" in os.environ:  # that QEMU keeps its images open
+        wait_for(lambda: guest.states() == {"r01": "running"}, 120)
+        assert writes_to(lab, "linkless", own)
+        return
+    assert guest.states()["r01"] == "paused" and lab.log("linkless")[-1]["event"] == "pause"
     path.write_bytes(Path(kept).read_bytes())
     guest.domain.resume()
     guest.obey()
-    assert not list(images.glob(".gangway-*"))
 
 
 def test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed(lab):

@@ -12,10 +12,12 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import gangway_lab.linux
+import libvirt
 import pytest
 from domains import Fleet, disk, xml
 from harness import needs_root, wait_for
 from peer import Peer, message_types
+from test_domain_hooks import gate_in
 from virt import Copy
 
 pytestmark = needs_root
@@ -118,6 +120,15 @@ def forge_saved_definition(lab, name, forged, domain_name=None):
 
 
 @pytest.mark.long
+@contextlib.contextmanager
+def after_the_plan(lab, *names):
+    """Starts a drain, and holds those moves. Only their destination can refuse what changes now."""
+    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    wait_for(lambda: all((lab.folder / f"at-gate-{name}").exists() for name in names))
+    yield
+    (lab.folder / "open").touch()
+
+
 def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
     cases = attacks(lab.layout.guests)
 
@@ -214,7 +225,8 @@ def test_what_virt_install_makes_moves_and_the_rest_needs_leave(lab, fleet):
 def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, fleet):
     image = lab.layout.guests / "stopped.img"
     image.write_text("precious" * 64)
-    stopped = fleet.connection(VICTIM).defineXML(xml("stopped", ROOM, disk(image)))
+    fleet.configure([HOSTILE], "hooks", timeout="45s", before_move=["sh", "-c", gate_in(lab)])
+    stopped = fleet.connection(VICTIM).defineXML(xml("stopped", ROOM))
     serial = f"<serial type='file'><source path='{image}' append='on'/></serial>"
     rng = f"<rng model='virtio'><backend model='random'>{image}</backend></rng>"
     fleet.start(HOSTILE, "writer", devices=serial)
@@ -224,7 +236,8 @@ def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, flee
 
     plan = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))
     assert '"replace-definitions"' in {m["guest"]: m["refused"] for m in plan["moves"]}["stopped"]
-    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    with after_the_plan(lab, "writer", "reader"):
+        stopped.attachDeviceFlags(disk(image), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     for name in "writer", "reader":
         refusal = f"is a disk of this host's domain stopped.*guest={name} "
         wait_for(lambda: re.search(refusal, fleet.log(HOSTILE)))
@@ -274,11 +287,12 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
     fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
     fleet.configure(["r02-h02"], "guests", libvirt_uri="")
     fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), str(Path(PRECIOUS).parent)])
+    fleet.configure([HOSTILE], "hooks", timeout="45s", before_move=["sh", "-c", gate_in(lab)])
     files = []
-    for host, content in (VICTIM, b"precious" * 64), (HOSTILE, bytes(512)):
+    for host in VICTIM, HOSTILE:
         file = lab.layout.host(host).libvirt / PRECIOUS.removeprefix("/var/")
         file.parent.mkdir(exist_ok=True)
-        file.write_bytes(content)
+        file.write_bytes(bytes(512))
         files.append(file)
     overlay = lab.layout.guests / "overlay"
     gangway_lab.linux.tool(
@@ -293,14 +307,16 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
     fleet.wait_until_listed({"heir": VICTIM})
     neighbour.destroy()
     fleet.wait_until_listed({})
-    for file in files:  # so that a restart takes one for a copy of the other
-        os.utime(file, (1, 1))
     neighbour.rename("renamed")  # it keeps its file of variables
+    renamed = fleet.domain(VICTIM, "renamed").XMLDesc(2)
+    neighbour.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM)
     fleet.connection(HOSTILE).defineXML(xml("heir").replace("</os>", uefi)).create()
     fleet.start(HOSTILE, "reader", devices=disk(overlay).replace("'raw'", "'qcow2'"))
     fleet.wait_until_listed({"heir": HOSTILE, "reader": HOSTILE})
 
-    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    with after_the_plan(lab, "heir", "reader"):
+        files[0].write_bytes(b"precious" * 64)
+        fleet.connection(VICTIM).defineXML(renamed)
     # An honest source finds that the content differs, but only after the victim has opened it.
     outcome = lambda name: re.search(
         f"(this host's domain renamed|has other content).*guest={name} ", fleet.log(HOSTILE)
@@ -309,6 +325,8 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
         wait_for(lambda: outcome(name) or fleet.running().get(name) == VICTIM)
         assert outcome(name) and "renamed" in outcome(name)[1]
 
+    lab.gangway("drains", "watch", status=3)
+    forge_saved_definition(lab, "reader", fleet.domain(HOSTILE, "reader").XMLDesc(2))
     fleet.cut_power(HOSTILE)
     is_refused = lambda: "could not start it" in lab.vms()["reader"]["last_error"]
     wait_for(lambda: is_refused() or fleet.running().get("reader") == VICTIM)

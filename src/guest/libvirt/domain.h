@@ -45,6 +45,7 @@ class Domain final : public Vmm {
   void leave_to_administrator() override;
 
   std::string why_unmovable() override;
+  std::string foresee_refusal() override;
   bool has_other_memory() override;
   bool is_alive() override { return memory_.process().is_alive(); }
   void destroy() override;  // it leaves the definition, unless it has been told this:

@@ -5,6 +5,7 @@
 #include "guest/libvirt/definition/check_needs.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/followed.h"
+#include "guest/libvirt/definition/foresight.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/definition/overlays.h"
@@ -12,6 +13,7 @@
 #include "guest/libvirt/domain.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/variables.h"
+#include "guest/libvirt/obstacles.h"
 #include "guest/libvirt/open_disks.h"
 #include "guest/libvirt/trial.h"
 
@@ -21,15 +23,6 @@ namespace {
 
 uint64_t stamp_of(const DomainHandle& domain) {
   return stamps_of(virDomainGetName(domain.get())).definition;
-}
-
-// libvirt's own calls about a job may wait for QEMU, which does not answer while it is being saved.
-bool has_migration_job(const DomainHandle& domain) {
-  pugi::xml_document status;
-  const std::string file = fmt::format("/run/libvirt/qemu/{}.xml", virDomainGetName(domain.get()));
-  if (!status.load_file(file.c_str())) return true;
-  return std::string_view(status.first_child().child("job").attribute("async").as_string("none")) !=
-         "none";
 }
 
 bool is_in_transit(const DomainHandle& domain) {
@@ -42,7 +35,8 @@ bool is_in_transit(const DomainHandle& domain) {
   named.set_uuid(uuid);
   if (Domain::is_latched(named)) return true;  // it may be the spare copy of a move
   // libvirt also gives this reason for a domain that it has restored from a file, paused.
-  if (found.reason == VIR_DOMAIN_PAUSED_MIGRATION) return has_migration_job(domain);
+  if (found.reason == VIR_DOMAIN_PAUSED_MIGRATION)
+    return has_lasting_job(virDomainGetName(domain.get()));
   return found.reason == VIR_DOMAIN_PAUSED_STARTING_UP ||
          found.reason == VIR_DOMAIN_PAUSED_POSTCOPY ||
          found.reason == VIR_DOMAIN_PAUSED_POSTCOPY_FAILED;
@@ -85,6 +79,8 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
     const std::set<std::string> boot_needs = Needs::to_boot(live.first_child());
     libvirt.mutable_boot_needs()->Add(boot_needs.begin(), boot_needs.end());
+    add_foresight(connection, parse_xml(offered).first_child(), parse_xml(next).first_child(),
+                  libvirt);
   } catch (const Error& error) {
     // A pool that has been stopped, say, must not keep the definition from being published.
     if (virConnectIsAlive(connection) != 1) throw;

@@ -1,11 +1,16 @@
 #include "guest/libvirt/obstacles.h"
 
 #include <absl/strings/match.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/ram_blocks.h"
+#include "guest/process/procfs.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -46,6 +51,24 @@ bool may_have_inactive_disks(pid_t pid) {
   return true;
 }
 
+// QEMU's end of the terminal at that path. QEMU drops what it gets for one that nobody has open.
+bool is_full(const Path& terminal, const Process& qemu) {
+  const std::string index = fmt::format("tty-index:\t{}\n", terminal.filename().string());
+  bool is_full = false;
+  procfs::visit_descriptors(qemu.pid(), [&](const Path& path, const struct statx& status) {
+    const std::string facts = "fdinfo/" + path.filename().string();
+    if (!S_ISCHR(status.stx_mode) ||
+        !absl::StrContains(procfs::read(qemu.pid(), facts.c_str()).value_or(""), index)) {
+      return;
+    }
+    const int number = std::stoi(path.filename());
+    const File master(static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.pidfd(), number, 0)));
+    pollfd room{master.descriptor(), POLLOUT};
+    is_full |= master && ::poll(&room, 1, 0) == 0;
+  });
+  return is_full;
+}
+
 }  // namespace
 
 // The destination could only run it or leave it paused.
@@ -74,6 +97,32 @@ std::string why_move_must_wait(const std::string& xml) {
   if (!status.child("domstatus").child("fakereboot")) return "";
   return "it is shutting down for a `virsh reboot`, and would stay off if it were moved now; if "
          "the guest ignores that order, `virsh reset` it";
+}
+
+// See would_empty_a_channel(). A reader that is only slow leaves it full at nearly every look too.
+std::string why_channel_is_stuck(const std::string& live_xml, const Process& qemu) {
+  constexpr int kLooks = 10;
+  const pugi::xml_document xml = parse_xml(live_xml);
+  for (const pugi::xpath_node& found : xml.select_nodes(
+           "domain/devices/channel[@type='pty'][target/@type='virtio']/source/@path")) {
+    int full = 0;
+    for (; full < kLooks && is_full(found.attribute().value(), qemu); ++full)
+      std::this_thread::sleep_for(100ms);
+    if (full < kLooks) continue;
+    return fmt::format(
+        "its channel at {} has data that the host does not read, and a move would lose it; read "
+        "it, or close the program that has it open",
+        found.attribute().value());
+  }
+  return "";
+}
+
+// libvirt's own calls about a job may wait for QEMU, which does not answer while it is being saved.
+bool has_lasting_job(const std::string& name) {
+  pugi::xml_document status;
+  if (!status.load_file((Path(kStateDirectory) / (name + ".xml")).c_str())) return true;
+  return std::string_view(status.first_child().child("job").attribute("async").as_string("none")) !=
+         "none";
 }
 
 }  // namespace gangway::guest::libvirt

@@ -16,4 +16,10 @@ std::string why_blocks_are_unmovable(const ProcessMemory& memory);
 // What passes by itself. `xml` is the domain's. The answer holds for as long as a job does.
 std::string why_move_must_wait(const std::string& xml);
 
+// What a move would find only in its pause, each time. It takes a second if there is a reason.
+std::string why_channel_is_stuck(const std::string& live_xml, const Process& qemu);
+
+// Whether the domain of that name has a job such as a migration or a backup.
+bool has_lasting_job(const std::string& name);
+
 }  // namespace gangway::guest::libvirt

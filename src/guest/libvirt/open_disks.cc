@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <mutex>
+
 #include "base/bytes.h"
 #include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/description.h"
@@ -114,6 +116,39 @@ Path data_file_of(const Path& image) {
     if (number(at) == kDataFileName) return "/" / Path(header.substr(at + 8, number(at + 4)));
   }
   throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
+}
+
+std::map<Path, bool> find_data_files(virConnectPtr connection, pugi::xml_node domain) {
+  constexpr size_t kMaxKept = 16384;
+  static std::mutex mutex;
+  static auto& known = *new std::map<std::string, Path>;
+  std::map<Path, bool> found;
+  if (!domain.attribute("id")) return found;
+  visit_layers(domain, [&](pugi::xml_node layer, const std::string&) {
+    const pugi::xml_node source = layer.child("source");
+    if (format_of(layer) != "qcow2" || source.child("dataStore")) return;
+    const Path image = path_of(connection, layer);
+    if (!image.is_absolute()) return;
+    const std::string key =
+        fmt::format("{} {} {} {}", domain.child_value("uuid"), domain.attribute("id").value(),
+                    source.attribute("index").value(), image.string());
+    std::unique_lock lock(mutex);
+    if (!known.contains(key)) {
+      lock.unlock();
+      Path data;
+      try {
+        data = data_file_of(image);
+      } catch (const Error&) {
+        return;  // find_open_disks() says why
+      }
+      lock.lock();
+      if (known.size() >= kMaxKept) known.clear();
+      known[key] = data;
+    }
+    if (!known[key].empty())
+      found[known[key]] = layer.name() == std::string_view("disk") && !layer.child("readonly");
+  });
+  return found;
 }
 
 std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node domain,

@@ -3,6 +3,7 @@
 // work of a Connection's call.
 #pragma once
 
+#include <map>
 #include <pugixml.hpp>
 
 #include "guest/libvirt/connection.h"
@@ -21,6 +22,10 @@ struct OpenDisk {
 // A qcow2 image may keep its data in another file, which older versions of libvirt know nothing of.
 // Returns an empty path if it does not.
 Path data_file_of(const Path& image);
+
+// The same for all images of a domain that runs here, with whether it writes to them. It reads each
+// header once for each run, and leaves out one that cannot be read. A stopped domain has none.
+std::map<Path, bool> find_data_files(virConnectPtr connection, pugi::xml_node domain);
 
 // Returns the files of the disks in `domain`, which is the XML that QEMU was started from, with its
 // backing chains. It leaves out a disk that the XML itself names by its server. Throws

@@ -56,7 +56,7 @@ TEST(Domains, HaveOnlyNamesAndUuidsThatEveryReaderTakesAlike) {
   for (const ChangeGuest& change :
        {request("", "000000-0000000-0000-0000-00000000001"),
         request(R"(definition { libvirt { name: 'neighbour.pid\0' } })"),
-        request("definition { libvirt { needs: ['cpu a', ' cpu b'] } }")}) {
+        request("definition { libvirt { needs: ['cpu a', ' cpu b', 'cpu c'] } }")}) {
     EXPECT_THROW(by("a", nullptr, change), Error);
   }
 }

@@ -10,6 +10,7 @@
 #include <pugixml.hpp>
 #include <set>
 
+#include "base/file.h"
 #include "guest/libvirt/connection.h"
 
 namespace gangway::guest::libvirt {
@@ -25,6 +26,11 @@ std::string why_forbidden(const std::string& access, const Allowed& allowed);
 // finds only what was checked. Throws Error::kCorrupt if it is another's, or is not allowed.
 std::string checked_xml(virConnectPtr connection, std::string_view xml, const std::string& uuid,
                         const Allowed& allowed);
+
+// The files of the distribution's firmware that the domain has as a disk or a kernel. Each needs an
+// entry, since libvirt gives it to QEMU's user, and never takes a read-only disk back.
+std::set<Path> system_media_of(virConnectPtr connection, pugi::xml_node domain);
+std::string why_no_medium(const Path& real, const Allowed& allowed);  // as why_forbidden()
 
 // Another host's migration cookie, without the parts that can carry a definition or name a disk.
 std::string checked_cookie(std::string_view cookie);

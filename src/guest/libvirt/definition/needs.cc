@@ -7,7 +7,9 @@
 #include <sstream>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/foresight.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/open_disks.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -115,20 +117,29 @@ Set Needs::of(pugi::xml_node domain) {
                              written ? volume_identity(connection_, source) : "any",
                              source.attribute("pool").value(), source.attribute("volume").value()));
   }
+  for (const auto& [path, written] : find_data_files(connection_, domain)) {
+    add_disk(path, written, needs);
+    needs.insert((written ? "write " : "read ") + path.string());
+  }
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
   return needs;
 }
 
-// A domain has one need of a CPU, which is the running one's. A need that even this host does not
-// meet, such as an installation image that has been deleted, would only keep the running domain
-// here.
+// A need that even this host does not meet, such as an installation image that has been deleted,
+// would only keep the running domain here. A CPU that follows its host's needs nothing.
 void Needs::add_for_next_boot(pugi::xml_node definition, Set& needs) {
   pugi::xml_document document;
   pugi::xml_node domain = document.append_copy(definition);
-  domain.remove_child("cpu");
-  for (const std::string& need : of(domain)) {
+  if (domain.select_node("cpu[@mode!='custom']")) domain.remove_child("cpu");
+  Set wanted = of(domain);
+  if (const pugi::xml_node model = domain.child("cpu").child("model")) {
+    wanted.insert(fmt::format("model {} {}",
+                              domain.child("os").child("type").attribute("arch").value(),
+                              model.child_value()));
+  }
+  for (const std::string& need : wanted) {
     if (!needs.contains(need) && why_unmet(need).empty()) needs.insert(need);
   }
 }
@@ -136,9 +147,10 @@ void Needs::add_for_next_boot(pugi::xml_node definition, Set& needs) {
 std::string Needs::place_of(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
-  if (Set{"storage", "state", "copy", "base", "volume"}.contains(kind)) {
+  if (kind == "alone") word(words);
+  if (Set{"storage", "state", "copy", "base", "volume", "content", "alone"}.contains(kind)) {
     word(words);
-  } else if (!Set{"file", "read", "write"}.contains(kind)) {
+  } else if (!Set{"file", "read", "write", "medium"}.contains(kind)) {
     return "";
   }
   const Path path = rest(words);
@@ -195,6 +207,8 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "machine") return why_no_machine(words);
   if (kind == "vacant") return why_not_vacant(word(words));
   if (kind == "cpu") return why_no_cpu(words);
+  if (kind == "model") return why_no_model(words);
+  if (auto reason = foresee(need, neighbours_, allowed_)) return *reason;
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
   if (kind == "copy" || kind == "volume") {
     const std::string first = word(words);
@@ -266,6 +280,17 @@ std::string Needs::why_no_machine(std::istream& words) {
     return fmt::format("has a QEMU without the machine type {}", machine);
   }
   return fmt::format("cannot run {} domains of the type {}", arch, type);
+}
+
+std::string Needs::why_no_model(std::istream& words) {
+  const std::string arch = word(words);
+  const std::string model = word(words);
+  char** names = nullptr;
+  const int count = virConnectGetCPUModelNames(connection_, arch.c_str(), &names, 0);
+  const auto array = own(names, free);
+  bool is_known = false;
+  for (int i = 0; i < count; ++i) is_known |= take(names[i]) == model;
+  return is_known ? "" : fmt::format("does not know {}, the CPU of its next boot", model);
 }
 
 std::string Needs::why_no_cpu(std::istream& words) {

@@ -4,20 +4,20 @@
 //   bridge NAME     interface NAME       network NAME     secret UUID     filter NAME
 //   file PATH                            storage IDENTITY PATH
 //   copy BYTES PATH    a file of that size, whose content a move compares
-//   volume IDENTITY POOL/VOLUME
+//   volume IDENTITY POOL/VOLUME          model ARCH MODEL    libvirt knows that model of a CPU
 //   name UUID NAME     no other domain has that name, and this one has no other
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //   state IDENTITY PATH     as storage, for firmware variables and the state of a TPM
 //   base ORIGIN PATH        that backing file, or one with its time of change
 //
-// So is each access of access.h.
+// So is each access of access.h, and each need of foresight.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once
 
 #include <pugixml.hpp>
 
-#include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/definition/neighbours.h"
 
 namespace gangway::guest::libvirt {
 
@@ -43,6 +43,7 @@ class Needs {
   std::string cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch);
   std::string why_no_volume(const std::string& identity, const std::string& name);
   std::string why_no_machine(std::istream& words);
+  std::string why_no_model(std::istream& words);
   std::string why_no_cpu(std::istream& words);
   std::string why_name_is_taken(const std::string& uuid, const std::string& name);
   std::string why_not_vacant(const std::string& uuid);
@@ -51,6 +52,7 @@ class Needs {
   virConnectPtr connection_;
   const Allowed allowed_;
   pugi::xml_document capabilities_;
+  Neighbours neighbours_{connection_};
 };
 
 }  // namespace gangway::guest::libvirt

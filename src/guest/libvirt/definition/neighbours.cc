@@ -3,10 +3,9 @@
 #include <libvirt/virterror.h>
 
 #include <algorithm>
-#include <map>
 
 #include "guest/libvirt/definition/description.h"
-#include "guest/libvirt/definition/storage.h"
+#include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -21,12 +20,6 @@ std::optional<FileId> id_of_disk(virConnectPtr connection, pugi::xml_node source
     return std::nullopt;  // a stopped domain may name a volume that is gone
   }
 }
-
-// A disk, or a file of firmware variables, that another domain of this host has for itself.
-struct OthersDisk {
-  std::string domain;
-  bool is_written = false;
-};
 
 std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std::string& uuid) {
   std::map<FileId, OthersDisk> disks;
@@ -47,7 +40,8 @@ std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std
       if (!id || (disks.contains(*id) && disks[*id].is_written)) continue;
       disks[*id] = {
           virDomainGetName(domain.get()),
-          !!found.node().select_node("parent::disk[not(readonly)]|ancestor-or-self::nvram")};
+          !!found.node().select_node("parent::disk[not(readonly)]|ancestor-or-self::nvram"),
+          mark_of(other.first_child().child_value("uuid"))};
     }
   }
   return disks;
@@ -55,52 +49,72 @@ std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std
 
 }  // namespace
 
-// A serial port or a kernel heeds no lock, and a domain that is stopped holds none.
-void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain) {
+std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
   pugi::xml_document document;
   pugi::xml_node copy = document.append_copy(domain);
   for (const pugi::xpath_node& disk : copy.select_nodes("devices/disk"))
     disk.node().remove_child("backingStore");
-  std::set<std::string> accesses = accesses_of(connection, copy);
+  std::set<std::string> uses = accesses_of(connection, copy);
+  std::erase_if(uses, [](const std::string& access) {
+    return !access.starts_with("write ") && !access.starts_with("read ");
+  });
   // A file that has this domain's name may be that of one which was renamed.
   for (const pugi::xpath_node& nvram : copy.select_nodes("os/nvram"))
-    accesses.insert("write " + pugi::xpath_query(".").evaluate_string(nvram));
-  std::optional<std::map<FileId, OthersDisk>> taken;
-  for (const std::string& access : accesses) {
-    const bool writes = access.starts_with("write ");
-    if (!writes && !access.starts_with("read ")) continue;
-    const std::string path = access.substr(access.find(' ') + 1);
-    const std::optional<FileId> id = file_id(path);
-    if (!id) continue;
-    if (!taken) taken = disks_of_others(connection, uuid);
-    const auto other = taken->find(*id);
-    if (other == taken->end() || (!writes && !other->second.is_written)) continue;
-    throw Error(Error::kCorrupt,
-                "{:.200} is a disk of this host's domain {}; undefine that, or make the disk "
-                "shareable",
-                path, other->second.domain);
+    uses.insert("write " + pugi::xpath_query(".").evaluate_string(nvram));
+  for (const pugi::xpath_node& found :
+       domain.select_nodes("devices/disk//backingStore/source/@*[name()='file' or name()='dev']")) {
+    uses.insert(fmt::format("base {}", found.attribute().value()));
+  }
+  return uses;
+}
+
+std::string mark_of(const std::string& uuid) {
+  return fmt::format("{:x}", static_cast<uint32_t>(page::hash_text("mark " + uuid)));
+}
+
+// A serial port or a kernel heeds no lock, and a domain that is stopped holds none.
+//
+// The disk of a stopped template is often a backing file. On shared storage the other host could
+// read it anyway. Of one that only this host has, its administrator must say that it is a template.
+std::string Neighbours::why_taken(const std::string& use, const Allowed& allowed,
+                                  const std::string& mark) {
+  const bool writes = use.starts_with("write "), is_base = use.starts_with("base ");
+  const std::string path = use.substr(use.find(' ') + 1);
+  const std::optional<FileId> id = file_id(path);
+  if (!id) return "";
+  if (is_base && (!is_local_storage(storage_identity(path).value_or("")) ||
+                  std::ranges::count(allowed, path) != 0)) {
+    return "";
+  }
+  if (!disks_) disks_ = disks_of_others(connection_, uuid_);
+  const auto other = disks_->find(*id);
+  if (other == disks_->end() || other->second.mark == mark) return "";
+  if (!writes && !other->second.is_written) return "";
+  if (!is_base) {
+    return fmt::format(
+        "{:.200} is a disk of this host's domain {}; undefine that, or make the disk shareable",
+        path, other->second.domain);
+  }
+  return fmt::format(
+      "its backing file {:.200} is a disk of this host's domain {}; if that is a template, add "
+      "that very path to this host's guests.allow",
+      path, other->second.domain);
+}
+
+void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain) {
+  Neighbours neighbours(connection, uuid);
+  for (const std::string& use : uses_of(connection, domain)) {
+    const std::string reason = use.starts_with("base ") ? "" : neighbours.why_taken(use, {});
+    if (!reason.empty()) throw Error(Error::kCorrupt, "{}", reason);
   }
 }
 
-// The disk of a stopped template is often a backing file. On shared storage the other host could
-// read it anyway. Of one that only this host has, its administrator must say that it is a template.
 void refuse_others_bases(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain,
                          const Allowed& allowed) {
-  std::optional<std::map<FileId, OthersDisk>> taken;
-  for (const pugi::xpath_node& found :
-       domain.select_nodes("devices/disk//backingStore/source/@*[name()='file' or name()='dev']")) {
-    const std::string path = found.attribute().value();
-    const std::optional<FileId> id = file_id(path);
-    if (!id || !is_local_storage(storage_identity(path).value_or(""))) continue;
-    if (std::ranges::count(allowed, path) != 0) continue;
-    if (!taken) taken = disks_of_others(connection, uuid);
-    const auto other = taken->find(*id);
-    if (other == taken->end() || !other->second.is_written) continue;
-    throw Error(
-        Error::kCorrupt,
-        "its backing file {:.200} is a disk of this host's domain {}; if that is a template, "
-        "add that very path to this host's guests.allow",
-        path, other->second.domain);
+  Neighbours neighbours(connection, uuid);
+  for (const std::string& use : uses_of(connection, domain)) {
+    const std::string reason = use.starts_with("base ") ? neighbours.why_taken(use, allowed) : "";
+    if (!reason.empty()) throw Error(Error::kCorrupt, "{}", reason);
   }
 }
 

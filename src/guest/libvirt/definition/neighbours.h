@@ -2,9 +2,42 @@
 // are for the work of a Connection's call, and throw Error::kCorrupt.
 #pragma once
 
+#include <map>
+
 #include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt {
+
+// The files that a domain names: "write PATH", "read PATH", or "base PATH" for a backing file.
+std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain);
+
+// A word that tells a domain from a host's others, but does not give its UUID away.
+std::string mark_of(const std::string& uuid);
+
+// A disk, or a file of firmware variables, that another domain of this host has for itself.
+struct OthersDisk {
+  std::string domain;
+  bool is_written = false;
+  std::string mark;
+};
+
+// This host's domains, but for the one with that UUID. It lists them once, so it should not live
+// long.
+class Neighbours {
+ public:
+  explicit Neighbours(virConnectPtr connection, std::string uuid = "")
+      : connection_(connection), uuid_(std::move(uuid)) {}
+
+  // Empty if none stands in the way of that use. The domain with that mark does not count.
+  std::string why_taken(const std::string& use, const Allowed& allowed,
+                        const std::string& mark = "");
+
+ private:
+  virConnectPtr connection_;
+  const std::string uuid_;
+  std::optional<std::map<FileId, OthersDisk>> disks_;
+};
 
 // For all that the domain names but its backing files.
 void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain);

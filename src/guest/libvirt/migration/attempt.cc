@@ -123,7 +123,8 @@ bool Attempt::cancel() {
   const std::lock_guard lock(ending_);
   if (has_ended_) return stays_paused_;
   is_watched_ = false;
-  if (!images_.put_back() && can_stay_paused()) return has_ended_ = stays_paused_ = true;
+  if (!images_.put_back(/*is_saving=*/true) && can_stay_paused() && !images_.put_back())
+    return has_ended_ = stays_paused_ = true;
   std::optional<Seen> before;
   try {
     if (at_begin_.state == VIR_DOMAIN_RUNNING) before = events_.look();

@@ -3,6 +3,8 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "guest/libvirt/definition/access.h"
 #include "guest/libvirt/migration/channels.h"
 #include "guest/libvirt/migration/variables.h"
@@ -53,8 +55,10 @@ std::string Outgoing::begin() {
   cancel();
   // Its pause would be taken for a user's, and the guest would never run again.
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
+  std::unique_lock beginning(beginning_);
   SourceJob job(uri_, uuid_);
   job.cancel();
+  beginning.unlock();
   if (const std::string reason = why_move_must_wait(job.xml()); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
   check_blocks();
@@ -83,6 +87,7 @@ void Outgoing::accept(std::string_view answer) {
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
 std::optional<Duration> Outgoing::quiet_stop() {
   cancel();
+  const std::lock_guard beginning(beginning_);
   SourceJob job(uri_, uuid_);
   if (!job.is_running()) {
     job.cancel();
@@ -119,6 +124,7 @@ void Outgoing::get_ready() {
 }
 
 std::shared_ptr<Attempt> Outgoing::begin_attempt() {
+  const std::lock_guard beginning(beginning_);
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
   const auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
@@ -167,6 +173,23 @@ void Outgoing::check_blocks() {
 std::string Outgoing::obstacle() {
   const std::lock_guard lock(mutex_);
   return saved_at_turn_ == count_processor_turns(memory_.process()) ? kSavedOnce : "";
+}
+
+// The job ends with its connection, since Confirm would undo a `virsh suspend` of that moment.
+std::string Outgoing::why_libvirt_refuses(const std::string& name) {
+  constexpr Duration kTimeout = 10s;
+  const std::unique_lock beginning(beginning_, std::try_to_lock);
+  if (!beginning || hold_.exists() || has_lasting_job(name)) return "";
+  try {
+    Connection::shared(uri_).call(
+        "asking libvirt whether it can migrate", "trial of " + uuid_, kTimeout,
+        [uri = uri_, uuid = uuid_](virConnectPtr) { const SourceJob job(uri, uuid); });
+  } catch (const Error& error) {
+    return has_lasting_job(name) ? "" : error.what();
+  }
+  for (const Time deadline = now() + 2s; has_lasting_job(name) && now() < deadline;)
+    std::this_thread::sleep_for(2ms);
+  return "";
 }
 
 std::shared_ptr<Attempt> Outgoing::attempt() {

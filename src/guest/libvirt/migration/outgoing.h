@@ -40,6 +40,10 @@ class Outgoing final : public Departure {
   std::string obstacle();
   std::string obstacle_of_disks() const { return disks_.obstacle(); }
 
+  // Only Begin tells, as of a block job or a device that cannot migrate. So this begins a job for a
+  // moment, unless the domain of that name has one.
+  std::string why_libvirt_refuses(const std::string& name);
+
   // Whether this instance has ever begun to leave, under any daemon. Any later hold is a source's.
   bool has_begun() const;
 
@@ -71,7 +75,8 @@ class Outgoing final : public Departure {
   // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its
   // work then begins only with approach_pause().
   std::atomic<bool> starts_late_ = false;
-  std::mutex mutex_;  // for the rest
+  std::mutex beginning_;  // keeps that job from making a move's Begin fail
+  std::mutex mutex_;      // for the rest
   std::shared_ptr<Attempt> attempt_;
   // If QEMU has saved the domain while it was suspended: as count_processor_turns() was then.
   std::optional<uint64_t> saved_at_turn_;

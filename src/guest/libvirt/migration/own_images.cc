@@ -72,9 +72,13 @@ bool writes_to(const Process& qemu, const std::optional<FileId>& id) {
   return writes && qemu.is_alive();
 }
 
-bool put_in_place(const Image& image) {
-  const auto owner = image.act_as_owner();
+// It does nothing for an image that `qemu`, if there is one, still writes to.
+bool put_in_place(const Image& image, const Process* qemu) {
+  auto owner = image.act_as_owner();
   if (!has_lost_its_path(image)) return true;
+  owner.reset();
+  if (qemu != nullptr && writes_to(*qemu, image.id)) return true;
+  owner = image.act_as_owner();
   if (!has_link(image)) return false;
   if (::rename(image.path.c_str(), image.aside().c_str()) != 0 && errno != ENOENT) return false;
   // The path may have been a symbolic link into another file system.
@@ -182,10 +186,13 @@ void OwnImages::list(const std::vector<OpenDisk>& disks, bool makes_links) const
 }
 
 // Storage that does not answer keeps QEMU from opening anything too.
-bool OwnImages::put_back() const {
+bool OwnImages::put_back(bool is_saving) const {
   if (::access(state_->list.c_str(), F_OK) != 0) return true;
-  return run([](State& state) {
-           return std::ranges::count(state.read(), false, put_in_place) == 0;
+  return run([is_saving](State& state) {
+           bool are_back = true;
+           for (const Image& image : state.read())
+             are_back &= put_in_place(image, is_saving ? nullptr : &state.qemu);
+           return are_back;
          })
       .value_or(true);
 }

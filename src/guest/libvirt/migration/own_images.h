@@ -26,7 +26,8 @@ class OwnImages {
 
   // Call it before QEMU may open them. If it returns false, a path leads to another file, and the
   // guest must not run. That happens on storage that has no hard links.
-  bool put_back() const;
+  // Under libvirt 11, QEMU keeps its images open. That shows only once it has saved its state.
+  bool put_back(bool is_saving = false) const;
   // Call it once QEMU has opened them, or never will. Returns false if it has got another file all
   // the same. The link of an image that has lost its path stays, and is logged.
   bool settle() const;

@@ -1,0 +1,24 @@
+# Every refusal of a move, and how the dry run learns of it
+
+The dry run and the doctor must name each guest that a drain would refuse at once. This list comes from reading each error that a move can throw before its root is sent.
+
+| refusal | decided in | the dry run |
+|---|---|---|
+| a manager, a device of the host, snapshots, `cache=unsafe`, a missing guard | `ledger::why_it_must_stay` | reads the same record |
+| asleep, crashed, saved once, inactive disks, a replaced or exchanged image, a shared TPM | `Domain::why_unmovable` | calls it |
+| a pause that cannot fit | `PauseForecast` | has it made |
+| no room, no libvirt, a full or failed vault disk | the plan, `Moves::receive` | makes the same plan |
+| machine, CPU, networks, secrets, storage, a namesake, a UUID that is defined there, an access that is not allowed | needs, `checked_xml` | asks the same needs |
+| a file of another domain, the distribution's firmware as a disk | `checked_xml` | the needs `alone` and `medium` call the same functions |
+| a data file that is another file, or is not allowed | `DestinationDisks` | it has the needs of a disk |
+| a copy with other content | `SourceDisks::check_copies` | the need `content` compares a sample |
+| a block job, a transient disk, a device that blocks migration | libvirt's Begin | calls Begin, unless the domain has a job |
+| an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |
+
+These are not foretold:
+
+- **The veto of `before_move`.** The hook may act, and a dry run must not. This is the only one that a drain refuses at once.
+- **Copies that differ only outside the sample.** Each host of the cluster would have to read each image in full. The move compares all of it, and the drain tries other hosts.
+- **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks. `gangway doctor --trial` tries a plain domain.
+- **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
+- Needs of this kind that do not fit into a domain's record, from about 25 disks on.

@@ -1,0 +1,104 @@
+#include "guest/libvirt/definition/foresight.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <mutex>
+#include <sstream>
+
+#include "page/digest.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+constexpr size_t kMaxRecordBytes = 6 * kKiB;  // of the 8 that the ledger takes
+constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
+
+// Every host is asked, so none reads all of a large image. An image's start has its tables, and its
+// file systems' ids and times. Empty if the file cannot be read.
+std::string sample_of(const Path& path) {
+  constexpr uint64_t kStartBytes = 4 * kMiB, kBlockBytes = 16 * kKiB, kBlocks = 64;
+  constexpr size_t kMaxKept = 4096;
+  static std::mutex mutex;
+  static auto& known = *new std::map<std::string, std::string>;
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return "";
+  const uint64_t size = status.st_size;
+  const std::string version = fmt::format("{} {} {} {}.{}", status.st_dev, status.st_ino, size,
+                                          status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  if (const std::lock_guard lock(mutex); known.contains(version)) return known[version];
+
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
+  if (!file) return "";
+  std::string sample;
+  const auto add = [&](uint64_t at, uint64_t bytes) {
+    const Buffer block(bytes);
+    sample += as_text(block.span().first(file.read_at(at, block.span())));
+  };
+  try {
+    add(0, kStartBytes);
+    for (uint64_t i = 1; size > kStartBytes && i <= kBlocks; ++i)
+      add((size - kBlockBytes) * i / kBlocks, kBlockBytes);
+  } catch (const Error&) {
+    return "";
+  }
+  const std::string digest = fmt::format("{:x}", page::hash_text(sample));
+  const std::lock_guard lock(mutex);
+  if (known.size() >= kMaxKept) known.clear();
+  return known[version] = digest;
+}
+
+}  // namespace
+
+void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
+                   proto::LibvirtDomain& domain) {
+  std::set<std::string> needs;
+  for (const pugi::xml_node xml : {offered, definition}) {
+    for (const std::string& use : uses_of(connection, xml)) {
+      // No domain writes what it only reads, so many can have one such need.
+      const std::string mark = use.starts_with("write ") ? mark_of(domain.uuid()) : "-";
+      needs.insert(fmt::format("alone {} {}", mark, use));
+    }
+    for (const Path& path : system_media_of(connection, xml))
+      needs.insert("medium " + path.string());
+  }
+  // A disk on shared storage that this domain only reads may be one that another writes.
+  for (const auto& found : offered.select_nodes("devices/disk[readonly]/source/@file|"
+                                                "devices/disk//backingStore/source/@file")) {
+    const Path path = found.attribute().value();
+    const bool is_base = !!found.parent().select_node("parent::backingStore");
+    if (!is_base && !is_local_storage(storage_identity(path).value_or(""))) continue;
+    if (const std::string sample = sample_of(path); !sample.empty())
+      needs.insert(fmt::format("content {} {}", sample, path.string()));
+  }
+  for (const std::string& need : needs) {
+    if (domain.ByteSizeLong() + need.size() < kMaxRecordBytes) domain.add_needs(need);
+  }
+}
+
+// Any host can have these asked. So they tell nothing of a file that no domain may use, which
+// another need names anyway.
+std::optional<std::string> foresee(const std::string& need, Neighbours& neighbours,
+                                   const Allowed& allowed) {
+  std::istringstream words(need);
+  std::string kind, first, rest;
+  words >> kind;
+  if (kind != "medium") words >> first;
+  std::getline(words.ignore(), rest, '\0');
+  const auto may_read = [&](const std::string& path) {
+    return why_forbidden("read " + path, allowed).empty();
+  };
+  if (kind == "medium") return why_no_medium(rest, allowed);
+  if (kind == "content") {
+    const std::string own = may_read(rest) ? sample_of(rest) : "";
+    if (own.empty() || own == first) return "";
+    return fmt::format("has another base image or medium at {}, with other content", rest);
+  }
+  if (kind != "alone") return std::nullopt;
+  const Path path = rest.substr(rest.find(' ') + 1);
+  if (!may_read(path) && path.parent_path() != kVariables) return "";
+  const std::string reason = neighbours.why_taken(rest, allowed, first);
+  return reason.empty() ? "" : "refuses it: " + reason;
+}
+
+}  // namespace gangway::guest::libvirt

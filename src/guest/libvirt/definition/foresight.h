@@ -1,0 +1,25 @@
+// Needs that foretell what a destination would find only in a move, so that a plan and the dry run
+// know it too. A move still checks all of it for itself.
+//
+//   alone MARK USE       no other domain of the host stands in the way of that use (neighbours.h)
+//   medium PATH          a file of the distribution's firmware may be its disk or its kernel
+//   content SAMPLE PATH  a file that it only reads has the same content, as far as a sample shows
+//
+// The calls block, and are for the work of a Connection's call.
+#pragma once
+
+#include "guest/libvirt/definition/neighbours.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::guest::libvirt {
+
+// Adds them for the XML that a move would offer, and for the definition that would follow it. It
+// leaves out those that the domain's record has no room for.
+void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
+                   proto::LibvirtDomain& domain);
+
+// As Needs::why_unmet(). Nothing for a need of another kind.
+std::optional<std::string> foresee(const std::string& need, Neighbours& neighbours,
+                                   const Allowed& allowed);
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,118 @@
+"""The dry run and the doctor name each domain that a drain refuses, and no other."""
+
+import ctypes
+import json
+import os
+import re
+import shutil
+import tty
+from pathlib import Path
+
+import libvirt
+import pytest
+from domains import Fleet, disk, xml
+from harness import needs_root, wait_for
+from test_domain_disks import IMAGES, SOURCE, image, local, qcow2
+from virt import qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+OTHERS, CPU_MAP = ["r02-h01", "r02-h02"], "/usr/share/libvirt/cpu_map"
+CPU = "<cpu mode='custom' match='exact' check='none'><model fallback='forbid'>{}</model></cpu>"
+CHANNEL = "<channel type='pty'><target type='virtio' name='org.example.log'/></channel>"
+FIRMWARE = "/usr/share/seabios/bios.bin"
+
+
+def forget_cpu(lab, hosts, model):
+    """As if their libvirt were older than the model."""
+    index = shutil.copytree(CPU_MAP, lab.folder / "cpu_map") / "index.xml"
+    index.write_text(index.read_text().replace(f"<include filename='x86_{model}.xml'/>", ""))
+    for host in hosts:
+        enter = lab.layout.host(host).enter
+        first, rest = enter.read_text().split("\n", 1)
+        enter.write_text(f"{first}\nmount -n --bind {index.parent} {CPU_MAP}\n{rest}")
+        lab.command("strike", "power-loss", host)
+    lab.command("undo")
+
+
+def refusals_of_dry_run(fleet):
+    plan = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))
+    return {move["guest"]: move["refused"] for move in plan["moves"] if move.get("refused")}
+
+
+def test_what_a_destination_or_libvirt_would_refuse_is_foretold(lab):
+    fleet, shared = Fleet(lab), lab.layout.guests
+    forget_cpu(lab, OTHERS, "core2duo")
+    fleet.configure(list(fleet.uris), "guests", allow=[str(shared), IMAGES])
+    for host in fleet.uris:
+        image(local(lab, host) / "other.img", "May" if host == SOURCE else "June")
+        for name in ("same.img", "template.img", "data.raw"):
+            image(local(lab, host) / name, name)
+    taken = disk(image(shared / "taken.img", ""))
+    for host in OTHERS:
+        fleet.connection(host).defineXML(xml("neighbour", devices=taken))
+        fleet.connection(host).defineXML(xml("template", devices=disk(f"{IMAGES}/template.img")))
+
+    def on_base(name, base):
+        return qcow2(lab, name, "-b", f"{IMAGES}/{base}", "-F", "raw")
+
+    def with_data(name, path):
+        return qcow2(lab, name, "-o", f"data_file={path}")
+
+    cases = {
+        "content": (on_base("content", "other.img"), "other content"),
+        "base": (on_base("base", "template.img"), "this host's domain template"),
+        "taken": (taken, "this host's domain neighbour"),
+        "own-data": (with_data("own-data", f"{IMAGES}/data.raw"), "is not shared"),
+        "firmware": (disk(FIRMWARE).replace("</disk>", "<readonly/></disk>"), "as a disk"),
+        "next-cpu": ("", "core2duo"),
+        "job": (disk(image(shared / "job.img", "")), "block job"),
+        "plain": (on_base("plain", "same.img") + CHANNEL, ""),
+        "shared-data": (with_data("shared-data", f"{shared}/data.raw"), ""),
+    }
+    for name, (devices, _) in cases.items():
+        fleet.start(SOURCE, name, CPU.format("qemu64"), devices)
+    stored = fleet.domain(SOURCE, "next-cpu").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    fleet.connection(SOURCE).defineXML(stored.replace("qemu64", "core2duo"))
+    fleet.domain(SOURCE, "job").undefine()
+    fleet.domain(SOURCE, "job").blockCopy("vda", disk(shared / "copy.img"))
+    fleet.wait_until_listed(dict.fromkeys(cases, SOURCE))
+    expected = {name: words for name, (_, words) in cases.items() if words}
+
+    def is_foretold():
+        found = refusals_of_dry_run(fleet)
+        print(found)
+        return found.keys() == expected.keys() and all(expected[x] in found[x] for x in found)
+
+    wait_for(is_foretold)
+    report = lab.gangway("doctor", "r01", "--max-pause", "60s", status=3).stdout
+    assert all(words in report for words in expected.values()), report
+
+    # QEMU fills a terminal in the same way, once a program has it open and does not read.
+    (pid,) = qemu_processes(lab, "plain")
+    path = re.search(r"'(/dev/pts/\d+)'", fleet.domain(SOURCE, "plain").XMLDesc())[1]
+    with open(os.open(f"/proc/{pid}/root{path}", os.O_RDONLY | os.O_NOCTTY)) as reader:
+        tty.setraw(reader)
+        with open(master_of(pid, path), "wb", buffering=0) as master:
+
+            def is_stuck():
+                while master.write(bytes(256)):
+                    pass
+                return "does not read" in refusals_of_dry_run(fleet).get("plain", "")
+
+            wait_for(is_stuck)
+    assert "plain" not in refusals_of_dry_run(fleet)
+
+    fleet.domain(SOURCE, "job").blockJobAbort("vda")
+    del expected["job"]
+    drain = json.loads(fleet.drain("r01", "--json", status=3))
+    assert {each["guest"] for each in drain["refusals"]} == set(expected)
+
+
+def master_of(pid, terminal):
+    """A copy of QEMU's own descriptor, which does not block."""
+    index = f"tty-index:\t{os.path.basename(terminal)}\n"
+    (number,) = (x.name for x in Path(f"/proc/{pid}/fdinfo").iterdir() if index in x.read_text())
+    pidfd_getfd = 438
+    with open(os.pidfd_open(pid), "rb", buffering=0) as process:
+        return ctypes.CDLL(None).syscall(pidfd_getfd, process.fileno(), int(number), 0)

@@ -12,3 +12,13 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **With `restart_domains = false`, a destination that loses power before it has defined a domain gives up its record, and the source has undefined it.** The source keeps its definition until
   the arrival is reported, which follows the definition. A record that is given up before that takes back the source's leftover (`TheSourceKeepsItsCopyAndItsDefinitionUntilThen`).
 - **`vm delete` of over 30 guests fails after it has deleted some.** It checks every name first. `image prune` [did not](bugs/refused-prune-has-pruned-some-images.md).
+
+## The coordinator's answers
+
+- **A drain's summary could outgrow a record of the store.** No longer. Refusals take 768 KiB at most, and the names of inactive domains about 180 KiB. Forecasts and slow hosts are
+  bounded at 128 and 256 entries. That is under 1 MiB, against etcd's 1.5 MiB.
+- **`GangwayGuestsRefused` misses the earlier of two overlapping drains.** No longer: a drain that ended after the latest began has metrics too (`api/metrics.cc`).
+- **`vm delete` and `image prune` fail after their first batch.** No longer for bad input: both judge every name before they change any. A guest that changes between two batches can
+  still fail the rest. The events then name what was done, and the command is safe to repeat.
+- The other three were real: [a drain that never began](bugs/questions-about-lost-domains-stall-a-drain.md), [the web page](bugs/web-page-hides-trouble.md), and
+  [a member with a DNS name](bugs/member-with-a-dns-name-is-called-safe.md).

@@ -42,11 +42,17 @@ groups:
         annotations:
           summary: "{{ $labels.host }} is unreachable and owns guests, which wait until it is known to be off."
       - alert: GangwayGuestsDown
-        expr: gangway_guests{state=~"stopped|failed"} > 0
+        expr: gangway_guests{state=~"stopped|failed|paused"} > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} guests are {{ $labels.state }}. See gangway vm list."
+      - alert: GangwayGuestsUnknown
+        expr: gangway_guests{state="unknown"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nobody can tell whether {{ $value }} guests run. See gangway vm list."
       - alert: GangwayGuestsSlowToStart
         expr: gangway_guests{state=~"booting|restoring|found"} > 0
         for: 15m

@@ -5,6 +5,7 @@
 #include "agent/compression_trials.h"
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
+#include "agent/standstills.h"
 #include "agent/survey.h"
 #include "agent/unmanaged_libvirt.h"
 #include "replication/service.h"
@@ -175,6 +176,8 @@ Task<> Agent::run() {
   for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
   if (domains_) domains_->start();
   spawn("joining the rack", member_.run());
+  spawn("reporting guests that do not run",
+        report_standstills(member_, guests_, reconciler_, domains_.get()));
   spawn("watching this host's health", health_.run());
   if (settings_.cpu_limiter != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("trying how guests compress",

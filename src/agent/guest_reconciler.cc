@@ -81,7 +81,9 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       GANGWAY_CHECK(!slot->move && slot->reconcile_wanted);
       slot->reconcile_wanted = false;
       if (slot->has_successor) co_return reconcile_soon(guest);  // behind it, so as not to abort it
+      unsettled_.insert(guest);
       error = co_await try_await(reconcile(guest));
+      if (!error) unsettled_.erase(guest);
     }
     // With no answer from the ledger, nothing new is known.
     const bool unmanaged = error && error->kind() == Error::kCorrupt;

@@ -50,6 +50,8 @@ class GuestReconciler {
   bool is_awaiting_commit(const std::string& guest) const {
     return awaiting_commit_.contains(guest);
   }
+  // The guests whose last reconciliation has not ended, or has failed.
+  const std::set<std::string>& unsettled() const { return unsettled_; }
 
  private:
   void confirm_move(const std::string& guest, const std::shared_ptr<Slot>& slot);
@@ -69,6 +71,7 @@ class GuestReconciler {
   DomainReconciler* const domains_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
+  std::set<std::string> unsettled_;
 };
 
 }  // namespace gangway::agent

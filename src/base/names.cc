@@ -42,4 +42,10 @@ std::string plain_ascii(std::string text) {
   return text.erase(text.find_last_not_of(' ') + 1);
 }
 
+uint32_t checksum_of_name(std::string_view name) {
+  uint32_t sum = 2166136261;  // FNV-1a
+  for (const unsigned char letter : name) sum = (sum ^ letter) * 16777619;
+  return sum;
+}
+
 }  // namespace gangway

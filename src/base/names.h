@@ -18,4 +18,7 @@ std::string printable(std::string_view text, Newlines newlines = Newlines::kKeep
 // Replaces all but printable ASCII with spaces, so the text is valid UTF-8 wherever it is cut.
 std::string plain_ascii(std::string text);
 
+// Stands for a name where bytes are scarce and a mistake is harmless. All hosts agree on it.
+uint32_t checksum_of_name(std::string_view name);
+
 }  // namespace gangway

@@ -324,6 +324,8 @@ std::string describe_drains(const api::DrainList& list) {
                  format_bit_rate(drain.cap_bits_per_second()), local_time(drain.started_unix_ms()),
                  drain.started_by(), seconds(drain.elapsed_seconds())});
   }
+  for (const std::string& id : list.unreadable())
+    columns.add({id, "-", "unreadable", "-", "-", "-", "-", "-"});
   return columns.text();
 }
 

@@ -1,6 +1,7 @@
 #include "control/cluster_view.h"
 
 #include "ledger/rules/domains.h"
+#include "ledger/rules/guests.h"
 
 namespace gangway::control {
 namespace {
@@ -133,6 +134,11 @@ Names ClusterView::exclusive_groups(const std::string& host) const {
       if (is_exclusive(group)) groups.insert(group);
     }
   }
+  for (const auto& [name, entry] : ledger.guests.unreadable()) {
+    if (!entry.replaced || !has(ledger::hosts_named_by(*entry.replaced), host)) continue;
+    const std::string& group = entry.replaced->definition().group();
+    if (is_exclusive(group)) groups.insert(group);
+  }
   return groups;
 }
 
@@ -144,8 +150,13 @@ bool ClusterView::is_exclusive(const std::string& group) const {
 bool ClusterView::may_move_more(const std::string& group) const {
   if (records.groups.unreadable().contains(group)) return false;
   const auto* record = records.groups.find(group);
-  return record == nullptr || record->max_moving() == 0 ||
-         records.moving_in(group) + value_at(ordered_in_group_, group) < record->max_moving();
+  if (record == nullptr || record->max_moving() == 0) return true;
+  uint32_t moving = records.moving_in(group) + value_at(ordered_in_group_, group);
+  for (const auto& [name, entry] : ledger.guests.unreadable()) {
+    moving += entry.replaced && entry.replaced->definition().group() == group &&
+              (entry.replaced->has_move() || entry.replaced->has_uncommitted());
+  }
+  return moving < record->max_moving();
 }
 
 Duration ClusterView::max_pause(const proto::GuestDefinition& guest,

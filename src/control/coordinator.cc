@@ -76,14 +76,22 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
                                      co_await catch_up();
                                      co_return proto::Done();
                                    });
-  records_.settings.observe([this](auto&&...) {
+  // A record that goes may have become unreadable, which the table does not show yet.
+  records_.settings.observe([this](auto&, const auto*, const auto* after) {
+    if (after != nullptr) adopt_safest_settings();
+  });
+}
+
+// An unreadable record may be the strictest, so nothing is relaxed while there is one.
+void Coordinator::adopt_safest_settings() {
+  if (records_.settings.unreadable().empty()) {
     settings_.copies = 0;
     settings_.restart_domains = true;
-    for (const auto& [name, each] : all_settings()) {
-      settings_.copies = std::max(settings_.copies, each.copies());
-      settings_.restart_domains &= each.restart_domains();
-    }
-  });
+  }
+  for (const auto& [name, each] : all_settings()) {
+    settings_.copies = std::max(settings_.copies, each.copies());
+    settings_.restart_domains &= each.restart_domains();
+  }
 }
 
 std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const {
@@ -129,11 +137,11 @@ Task<> Coordinator::publish_settings() {
     co_await records_.ledger.cache.changed().until(
         [&] { return records_.ledger.cache.revision() != 0; });
     const proto::ControlSettings own = all_settings().at(self);
-    const auto [stored, revision] = value_at(records_.settings.all(), self);
+    adopt_safest_settings();
+    const proto::ControlSettings& stored = value_at(records_.settings.all(), self).record;
     if (stored.SerializeAsString() == own.SerializeAsString()) continue;
     etcd::Transaction transaction;
-    records_.settings.overwrite(transaction, self, own);
-    transaction.expect[records_.settings.key(self)] = revision;
+    records_.settings.renew(transaction, self, own);
     co_await try_await(records_.ledger.lineage.transact(std::move(transaction)));
   }
 }

@@ -42,6 +42,7 @@ class Coordinator {
 
  private:
   Task<> publish_settings();
+  void adopt_safest_settings();
   std::map<std::string, proto::ControlSettings> all_settings() const;  // by control host
 
   net::Network& network_;

@@ -15,6 +15,7 @@ LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Ter
     : records_(records), election_(election), term_(term) {
   const auto& events = records.events.all();
   if (!events.empty()) last_event_ = events.rbegin()->second.record.sequence();
+  while (records.events.unreadable().contains(event_name(last_event_ + 1))) ++last_event_;
 }
 
 Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event, Held held) {

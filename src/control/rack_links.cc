@@ -1,5 +1,7 @@
 #include "control/rack_links.h"
 
+#include "ledger/rules/guests.h"
+
 namespace gangway::control {
 namespace {
 
@@ -33,12 +35,23 @@ Duration gap_after(const proto::SyncRack& sync_request) {
   return std::clamp(from_seconds(seconds), kMinGap, kIdleInterval);
 }
 
+std::map<uint32_t, proto::Standstill::Why> standstills_in(const proto::HostHealth& host) {
+  std::map<uint32_t, proto::Standstill::Why> found;
+  for (const proto::Standstill& standstill : host.standstills()) {
+    for (const uint32_t guest : standstill.guests()) {
+      if (found.size() < ledger::kMaxStandstills) found.emplace(guest, standstill.why());
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 void RackLinks::step(Changes& changes) {
   for (const auto& host : changes.hosts) {
     const std::string& rack = records_.rack_of(host);
-    if (rack.empty() || health(host).presence != Health::kUnknown) continue;
+    // It may be new, or its rack may have been given up on while its record was unreadable.
+    if (rack.empty()) continue;
     const Link& known = open_link(rack);
     if (known.hosts_complete || known.given_up) update_health(rack);
   }
@@ -216,6 +229,7 @@ void RackLinks::update_health(const std::string& rack) {
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
+      hosts_[host].standstills = standstills_in(*heard);
       if (std::exchange(hosts_[host].slow, heard->slow()) != heard->slow()) {
         spdlog::info("host {} is {}", host, proto::Slowness_Name(heard->slow()));
         term_.wake();

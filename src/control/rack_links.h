@@ -52,6 +52,7 @@ class RackLinks {
     uint64_t incarnation = 0;  // of its daemon
     proto::Slowness slow = proto::NOT_SLOW;
     bool has_hung_up = false;  // as in proto::RackReport; it has not been heard since
+    std::map<uint32_t, proto::Standstill::Why> standstills;  // by the checksum of a guest's name
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const {  // and so it has a readable record

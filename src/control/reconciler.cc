@@ -130,6 +130,10 @@ void Reconciler::sync_racks() {
     const std::string& rack = cluster.records.rack_of(place);
     if (stored.record.cordoned() && !rack.empty()) specs[rack].cordoned.insert(place);
   }
+  for (const auto& [place, entry] : cluster.ledger.places.unreadable()) {
+    const std::string& rack = cluster.records.rack_of(place);
+    if (!rack.empty()) specs[rack].cordoned.insert(place);
+  }
   const Reserves reserves(cluster.records);
   cluster.moves_a_second = std::numeric_limits<double>::infinity();
   for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
@@ -147,15 +151,14 @@ void Reconciler::sync_racks() {
 // For the other control hosts: see stand_by() in coordinator.cc.
 void Reconciler::publish_silent_racks() {
   const Names racks = cluster.racks.silent();
-  const auto& [told, revision] =
-      value_at(cluster.records.unreachable_racks.all(), kUnreachableRacks);
+  const auto& told = value_at(cluster.records.unreachable_racks.all(), kUnreachableRacks).record;
   const bool is_ours = told.term() == cluster.term.number();
   if (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty()) return;
   proto::UnreachableRacks silence;
   silence.set_term(cluster.term.number());
   silence.mutable_racks()->Add(racks.begin(), racks.end());
   etcd::Transaction transaction;
-  cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
+  cluster.records.unreachable_racks.renew(transaction, kUnreachableRacks, silence);
   const auto tell = [this, transaction]() -> Task<> {
     co_await try_await(cluster.term.write(transaction));  // a later step may tell them again
   };
@@ -192,6 +195,7 @@ bool Reconciler::has_taken_up(const std::string& drain) const {
 
 const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const {
   if (const auto* record = cluster.ledger.drains.find(drain)) return *record;
+  cluster.ledger.drains.require_readable(drain);
   throw Error(Error::kNotFound, "there is no drain {}; see `gangway drains list`", drain);
 }
 

@@ -35,6 +35,13 @@ void Records::observe_guests() {
     } else if (!before || before->uncommitted().move().id() != after->uncommitted().move().id()) {
       handed_over_[name] = now();
     }
+    if (!after) {
+      started_.erase(name);
+    } else if (before &&
+               (before->state() != after->state() || before->starting() != after->starting() ||
+                before->instance() != after->instance())) {
+      started_[name] = now();
+    }
     note([&](Changes& changes) {
       changes.guests.insert(name);
       if (!before) return;
@@ -220,6 +227,11 @@ uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {
 Duration Records::uncommitted_for(const std::string& guest) const {
   const auto found = handed_over_.find(guest);
   return found == handed_over_.end() ? Duration() : now() - found->second;
+}
+
+Time Records::started_at(const std::string& guest) const {
+  const auto found = started_.find(guest);
+  return found == started_.end() ? Time::min() : found->second;
 }
 
 uint32_t Records::moving_in(std::string_view group) const {

@@ -74,6 +74,8 @@ class Records {
   const Names& doubled() const { return doubled_; }          // domains that two hosts run
   // Since this host saw the handover. The time in the record is from another host's clock.
   Duration uncommitted_for(const std::string& guest) const;
+  // When this host last saw the guest change its state or its instance; long ago if it has not.
+  Time started_at(const std::string& guest) const;
   uint32_t moving_in(std::string_view group) const;
   const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
 
@@ -98,6 +100,7 @@ class Records {
   Names uncommitted_;
   Names doubled_;
   absl::flat_hash_map<std::string, Time> handed_over_;
+  absl::flat_hash_map<std::string, Time> started_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
   absl::node_hash_map<std::string, Names> moves_of_;
   std::map<proto::GuestRecord::State, uint32_t> states_;

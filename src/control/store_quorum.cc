@@ -8,6 +8,14 @@ namespace {
 
 constexpr Duration kPingTimeout = 3s;
 
+// A DNS name and an IP address cannot be told apart here, so they may be of one machine.
+bool cannot_be_compared(std::string_view a, std::string_view b) {
+  const auto is_numeric = [](std::string_view address) {
+    return address.starts_with('[') || address.find_first_not_of("0123456789.:") == address.npos;
+  };
+  return !a.empty() && !b.empty() && is_numeric(a) != is_numeric(b);
+}
+
 struct Pings {
   Names answered;
   size_t open = 0;
@@ -59,7 +67,9 @@ bool StoreQuorum::is_in(const Places& places, const std::string& name,
          std::ranges::any_of(places.hosts, [&](const std::string& host) {
            const std::string& own = records_.ledger.hosts.find(host)->address();
            return host == name || is_same_machine(address, own) ||
-                  is_same_machine(control.address(), own);
+                  is_same_machine(control.address(), own) ||
+                  (control.rack() == records_.rack_of(host) &&
+                   cannot_be_compared(control.address(), own));
          });
 }
 

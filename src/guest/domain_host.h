@@ -15,6 +15,8 @@ class DomainHost {
     std::string uuid;
     std::string name;
     bool active = false;  // it has a process, which may be paused
+    enum Motion { kRuns, kSuspended, kDiskError, kStopsForOtherReason };
+    Motion motion = kRuns;  // if it is active
   };
   struct Description {
     proto::GuestDefinition definition;  // without a name or a digest

@@ -29,7 +29,8 @@ LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
       vmm_(std::move(vmm)),
       memory_(vmm_->memory()),
       table_(memory_.pages()),
-      tracker_(memory_, table_, /*all_stale=*/!empty) {}
+      tracker_(memory_, table_, /*all_stale=*/!empty),
+      pause_(empty ? Pause::kNone : Pause::kUnknown) {}
 
 LocalGuest::~LocalGuest() {
   // To let go of a process's memory may take as long as a pause.
@@ -180,6 +181,7 @@ Task<std::shared_ptr<Semaphore::Permit>> LocalGuest::lock_to_leave() {
 }
 
 void LocalGuest::note_running() {
+  pause_ = Pause::kNone;
   if (tracker_.has_started())
     spawn("ending the tracking of " + name(), end_tracking(shared_from_this()));
   if (std::exchange(has_run_here_, true)) return;

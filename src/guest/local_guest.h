@@ -79,6 +79,11 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // pages back, and starts hash_in_background() until retire().
   void note_running();
   bool has_run_here() const { return has_run_here_; }
+  // Whether it waits for this daemon to resume it. That is unknown of an instance that was started
+  // with its memory, or adopted, until note_running().
+  enum class Pause { kNone, kForMove, kUnknown };
+  Pause pause() const { return pause_; }
+  void note_pause(Pause pause) { pause_ = pause; }
   void retire();
   bool retired() const { return retired_; }
   Task<bool> wait_until_retired(Time deadline);
@@ -96,6 +101,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   page::DigestTable table_;
   PageTracker tracker_;
   std::atomic<Time> swept_at_;
+  Pause pause_;
   bool has_run_here_ = false;
   bool retired_ = false;
   CondVar retiring_;

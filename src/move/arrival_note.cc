@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include <sstream>
 
 namespace gangway::move {
 
@@ -11,7 +11,11 @@ ArrivalNote::ArrivalNote(const Path& directory, const std::string& guest, Instan
   uint64_t noted = 0;
   int stage = 0;
   Duration::rep began = 0, written = 0;
-  if (!(std::ifstream(file_) >> noted >> stage >> began >> written) || noted != instance) return;
+  // With no note the domain counts as having run, and its source's copy is ended. So a failure to
+  // read one is an error.
+  if (!std::filesystem::exists(file_)) return;
+  std::istringstream text(read_file(file_));
+  if (!(text >> noted >> stage >> began >> written) || noted != instance) return;
   stage_ = static_cast<Stage>(stage);
   began_ = Time(Duration(began));
   written_ = Time(Duration(written));

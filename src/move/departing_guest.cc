@@ -55,6 +55,7 @@ Task<> DepartingGuest::resume() {
     co_return spdlog::error("resuming: {}: guest={}", error->what(), guest_.name());
   }
   if (is_paused()) record_pause();
+  guest_.note_pause(guest::LocalGuest::Pause::kNone);
   paused_at_.reset();
   throttle_ = 0;
 }

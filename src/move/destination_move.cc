@@ -81,6 +81,7 @@ Task<> DestinationMove::await_root() {
 }
 
 Task<ledger::RunDecision> DestinationMove::take_over() {
+  guest_->note_pause(guest::LocalGuest::Pause::kForMove);
   const Time asked = now();
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   store_wait_ = now() - asked;

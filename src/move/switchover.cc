@@ -6,6 +6,7 @@ namespace gangway::move {
 
 Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   began_ = paused_at;
+  guest_.note_pause(guest::LocalGuest::Pause::kForMove);
   co_await blocking().run([&] { guest_.vmm().departure().pause(); }, Priority::kUrgent);
   stats_.set_stopped_us(elapsed_us());
   const Time reading_began = now();

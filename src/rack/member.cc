@@ -17,10 +17,15 @@ constexpr Duration kFitnessCheck = 1s;
 constexpr int kUnfitChecksToLeave = 3;
 constexpr Duration kMaxStandAside = 30s;
 
+bool same(const proto::Standstill& a, const proto::Standstill& b) {
+  return a.why() == b.why() && std::ranges::equal(a.guests(), b.guests());
+}
+
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
   return more - less > more / 8 || a.slow() != b.slow() ||
-         a.has_unpublished() != b.has_unpublished();
+         a.has_unpublished() != b.has_unpublished() ||
+         !std::ranges::equal(a.standstills(), b.standstills(), same);
 }
 
 // Any host may have become the leader.
@@ -57,7 +62,7 @@ Member::Member(net::Network& network, ledger::Client& ledger,
     co_return proto::Done();
   });
   router.on<proto::AwaitSlowness>(kOwnRack, [this](auto&, net::Call&) -> Task<proto::HostHealth> {
-    co_await slowness_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
+    co_await health_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
     co_return this->health();
   });
 }
@@ -178,7 +183,7 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
 }
 
 Task<> Member::report_health(net::ConnectionPtr leader, proto::Join join) {
-  for (; leader->is_open(); co_await slowness_changed_.wait(now() + kHealthCheck)) {
+  for (; leader->is_open(); co_await health_changed_.wait(now() + kHealthCheck)) {
     if (const proto::HostHealth latest = health(); differs_much(latest, join.health())) {
       *join.mutable_health() = latest;
       leader->tell(join);
@@ -190,7 +195,14 @@ proto::HostHealth Member::health() const {
   proto::HostHealth health = health_();
   health.set_slow(slowness_);
   health.set_has_unpublished(has_unpublished_);
+  health.mutable_standstills()->Add(standstills_.begin(), standstills_.end());
   return health;
+}
+
+void Member::set_standstills(const std::vector<proto::Standstill>& standstills) {
+  if (std::ranges::equal(standstills_, standstills, same)) return;
+  standstills_ = standstills;
+  health_changed_.notify();
 }
 
 // A takeover notice replaces nobody. But if the leader does not answer it, and is replaced later,
@@ -287,12 +299,12 @@ bool Member::is_slow(std::string_view name) const {
 
 void Member::set_slowness(proto::Slowness slowness) {
   slowness_ = slowness;
-  slowness_changed_.notify();
+  health_changed_.notify();
 }
 
 void Member::set_has_unpublished(bool has_unpublished) {
   if (std::exchange(has_unpublished_, has_unpublished) != has_unpublished)
-    slowness_changed_.notify();  // report_health() waits for that
+    health_changed_.notify();  // report_health() waits for that
 }
 
 Task<proto::Gang> Member::gang(std::string id) {

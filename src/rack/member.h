@@ -34,6 +34,8 @@ class Member {
   // Tells the leader whether this host is slow. The view follows, if the leader agrees.
   void set_slowness(proto::Slowness slowness);
   void set_has_unpublished(bool has_unpublished);  // as in proto::HostHealth
+  // Tells the leader, and so the coordinator, which of this host's guests do not run.
+  void set_standstills(const std::vector<proto::Standstill>& standstills);
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.
@@ -68,7 +70,8 @@ class Member {
   const uint64_t incarnation_ = random_id();
   proto::Slowness slowness_ = proto::NOT_SLOW;
   bool has_unpublished_ = false;
-  CondVar slowness_changed_;
+  std::vector<proto::Standstill> standstills_;
+  CondVar health_changed_;  // in any of those
   proto::RackView view_;
   CondVar changed_;
   net::ConnectionPtr connection_;

@@ -45,8 +45,9 @@ class Fleet(Hosts):
         return domain
 
     def running(self):
-        """The host of each guest that Gangway lists as running."""
-        return {name: vm["host"] for name, vm in self.lab.vms().items() if vm["state"] == "running"}
+        """The host of each guest that Gangway lists as having a QEMU, which may be paused."""
+        active = ("running", "suspended", "paused", "unknown")
+        return {name: vm["host"] for name, vm in self.lab.vms().items() if vm["state"] in active}
 
     def wait_until_listed(self, expected):
         wait_for(lambda: self.running() == expected and len(self.lab.vms()) == len(expected))

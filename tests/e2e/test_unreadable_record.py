@@ -11,11 +11,11 @@ from https import Api
 KEY = "/gangway/guests/web-0001"
 
 
-def exchange_record(lab, value):
+def exchange_record(lab, value, key=KEY):
     """Returns what was there."""
     port = json.loads(lab.layout.description.read_text())["ports"]["store"]
     etcd = Api(lab, "control-1", f"{lab.hosts()['control-1']['address']}:{port}")
-    request = {"key": b64encode(KEY.encode()).decode(), "value": value, "prev_kv": True}
+    request = {"key": b64encode(key.encode()).decode(), "value": value, "prev_kv": True}
     return etcd.json("POST /v3/kv/put", request)["prev_kv"]["value"]
 
 
@@ -63,3 +63,8 @@ def test_an_unreadable_record_costs_only_its_own_guests_moves(lab):
     assert lab.vms()["web-0001"] == before["web-0001"]
     lab.gangway("vm", "export-image", "web-0001", lab.folder / "image")
     lab.drain("r02", "--to", "r03")
+
+    # An earlier drain, which is safe, must not pass for the latest.
+    latest = json.loads(lab.gangway("drains", "list", "--json").stdout)[-1]["id"]
+    exchange_record(lab, b64encode(b"\xff\xff").decode(), f"/gangway/drains/{latest}")
+    assert "unreadable" in lab.gangway("drains", "report", status=1).stderr

@@ -3,6 +3,20 @@
 from browser import open_page
 from harness import scenario, vms, wait_for
 
+ALTER_THE_STATUS = """
+    const fetchAsItIs = window.fetch;
+    window.fetch = async (path, options) => {
+      const reply = await fetchAsItIs(path, options);
+      if (path !== '/v1/status' || !reply.ok) return reply;
+      const status = await reply.json();
+      for (const rack of status.racks) rack.name += 'x';
+      for (const host of status.hosts) host.rack += 'x';
+      status.hosts[0].unmanaged_guests = ['stray'];
+      status.unreadable_records = ['/gangway/guests/web'];
+      status.broken_promise = {};
+      return Response.json(status);
+    };"""
+
 
 def test_the_page_follows_a_drain(lab):
     lab.up(scenario(vms(count=4, zero=0.1, compress=1.0, dirty="0kB/s")))
@@ -32,5 +46,14 @@ def test_the_page_follows_a_drain(lab):
         assert read("#moves td:first-child") == ["web-0003"]
         lab.gangway("uncordon", "r01")
         wait_for(lambda: read("#verdict")[0].startswith("Not safe to switch off"))
+
+        # From now on the page is told that the racks have other names, and of all kinds of trouble.
+        page.execute_script(ALTER_THE_STATUS)
+        wait_for(lambda: read(".rack b") == ["r01x", "r02x"])
+        assert read("#health .bad")[:3] == [
+            "BROKEN PROMISE: see gangway status",
+            "1 unreadable records",
+            "1 unmanaged guests",
+        ]
         # Chromium logs script errors, failed requests, and whatever the page's policy blocks.
         assert page.get_log("browser") == []

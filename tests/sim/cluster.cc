@@ -137,6 +137,17 @@ void ask_all_who_think_they_lead(const Order& order) {
   }
 }
 
+void ask_the_coordinator(const Order& order) {
+  const Machine* machine = coordinator_machine();
+  if (machine == nullptr || serving_store() != &the_store()) return;
+  const auto known = coordinators.find(machine->daemon);
+  if (known == coordinators.end() || machine->daemon->stopped) return;
+  world().at(now(), machine->daemon, [order, &coordinator = *known->second] {
+    spawn("a question",
+          [order, &coordinator]() -> Task<> { co_await try_await(order(coordinator)); });
+  });
+}
+
 Machine* coordinator_machine() {
   const auto elections = the_store().all<proto::CoordinatorRecord>("offices");
   const auto elected = elections.find("coordinator");

@@ -7,6 +7,7 @@
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
+#include "sim/unreadable.h"
 
 namespace gangway::sim {
 namespace {
@@ -38,7 +39,8 @@ std::vector<GuestRecord> records_of(const std::string& uuid) {
 auto& unreported = *new std::map<std::pair<const Machine*, std::string>, Time>;
 
 bool is_calm(const Machine& machine) {
-  return machine.daemon != nullptr && machine.side == 0 && libvirtd(machine).outages == 0;
+  return machine.daemon != nullptr && machine.side == 0 && libvirtd(machine).outages == 0 &&
+         machine.lost_racks.empty();
 }
 
 // A host has had time to report once it has been well for this long.
@@ -70,6 +72,16 @@ void lose_power(Machine& machine) {
     domain.excused |= domain.wish == Wish::kSuspended;
     if (domain.managed) domain.wish = Wish::kStopped;
   }
+  // So does one whose arriving copy had just ended with its daemon, since nobody is left to say so.
+  for (const Qemu& qemu : qemus()) {
+    if (qemu.machine != &machine || !qemu.arriving || !qemu.hold) continue;
+    Domain& domain = domains().at(qemu.uuid);
+    for (const GuestRecord& record : records_of(qemu.uuid)) {
+      const bool is_bound_here = record.move().destination() == machine.name ||
+                                 (record.owner() == machine.name && record.has_uncommitted());
+      domain.excused |= is_bound_here && domain.wish == Wish::kSuspended;
+    }
+  }
   for (const auto& [what, since] : unreported) {
     domains().at(what.second).excused |= what.first == &machine;
   }
@@ -98,6 +110,18 @@ void inflict(Machine& machine, uint64_t kind) {
 }
 
 void strike(Machine& machine) { inflict(machine, world().below(machine.rack.empty() ? 1 : 5)); }
+
+// Its leader still hears from it, so it is not listed as silent.
+void hide_the_ledger(Machine& machine) {
+  if (!machine.lost_racks.empty()) return;
+  spdlog::info("FAULT: {} loses the control hosts", machine.name);
+  machine.lost_racks = {""};
+  ++faults_in_force;
+  world().after(world().between(10s, 25s), nullptr, [&machine] {
+    --faults_in_force;
+    machine.lost_racks.clear();
+  });
+}
 
 void strike_now_and_then() {
   if (!busy) return;
@@ -282,9 +306,11 @@ void run_domain_workload(uint64_t seed) {
       Machine& end =
           machine_named(world().one_in(2) ? record.owner() : record.move().destination());
       world().after(world().between(0us, 20ms), nullptr, [&end] { strike(end); });
+      if (world().one_in(8)) hide_the_ledger(end);
     }
   };
   if (!world().one_in(8)) world().after(world().between(0s, 3s), nullptr, strike_now_and_then);
+  if (world().damages_records) damage_records_now_and_then([] { return busy; });
   if (!world().one_in(3)) use_virsh_now_and_then(world().one_in(2) ? 300ms : 5s);
   for (const char* rack : {"r1", "r2"}) {
     const auto done = drain(rack);

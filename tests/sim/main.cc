@@ -11,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "sim/answers.h"
 #include "sim/domains.h"
 #include "sim/fakes/heap.h"
 #include "sim/workload.h"
@@ -85,10 +86,15 @@ constexpr std::array kDomainPaths = {"a domain was restarted elsewhere",
                                      "others stopped a moving domain",
                                      "the guard refused an autostart",
                                      "a start failed",
+                                     "a guest was listed as paused",
+                                     "a guest was listed as suspended",
                                      "others migrated a domain in a rack that was cut off"};
 
 // The same for twenty seeds of --dead-disk.
 constexpr std::array kDeadDiskPaths = {"an image was given up"};
+
+// The same for fifty seeds of --standstills.
+constexpr std::array kStandstillPaths = {"a guest was listed as paused"};
 
 struct Workload {
   void (*run)(uint64_t seed);
@@ -125,6 +131,7 @@ Path directory_of(const Path& root, uint64_t seed) { return root / fmt::format("
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
 
+  world().after(0s, nullptr, audit_the_answers);
   workload.run(seed);
   std::ofstream paths("paths");
   for (const auto& [path, count] : world().seen) paths << path << '\n';
@@ -196,6 +203,10 @@ int main(int argc, char** argv) {
   app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
   bool dead_disk = false;
   app.add_flag("--dead-disk", dead_disk, "A destination's disk fails for good, and its mirror too");
+  bool standstills = false;
+  app.add_flag("--standstills", standstills, "Long faults in a pause, which leave the hosts live");
+  app.add_flag("--unreadable", gangway::sim::world().damages_records,
+               "With --domains or --standstills: records are unreadable for a while");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
@@ -205,6 +216,9 @@ int main(int argc, char** argv) {
   namespace sim = gangway::sim;
   if (dead_disk)
     return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,
+                          jobs);
+  if (standstills)
+    return sim::run_seeds({sim::run_standstill_workload, sim::kStandstillPaths, 50}, first, count,
                           jobs);
   const auto workload = stalls    ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
                         : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}

@@ -11,6 +11,7 @@
 #include "sim/faults.h"
 #include "sim/slow_hosts.h"
 #include "sim/stalls.h"
+#include "sim/unreadable.h"
 
 namespace gangway::sim {
 namespace {
@@ -219,6 +220,49 @@ void run_stall_workload(uint64_t seed) {
   drain_under_lasting_faults(cap);
   await_calm();
   drain("r1", "", cap, nullptr);
+}
+
+void run_standstill_workload(uint64_t seed) {
+  world().random.seed(seed);
+  const uint64_t cap = (2 + world().below(20)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  build_cluster(cap);
+  create_guests(/*large=*/false);
+  if (world().damages_records)
+    damage_records_now_and_then([until = now() + 20s] { return now() < until; });
+  const auto strike = [](Machine& machine) {
+    const bool hangs = world().one_in(3);
+    spdlog::info("FAULT: {} {}", machine.name, hangs ? "hangs" : "loses the control hosts");
+    machine.hung = hangs;
+    if (!hangs) machine.lost_racks = {""};
+    machine.out_until = now() + 45s;
+    if (world().one_in(3))
+      world().after(world().between(0s, 5s), nullptr, [&] { crash_guest_on(machine); });
+    world().after(30s, nullptr, [&] {
+      machine.hung = false;
+      machine.lost_racks.clear();
+    });
+  };
+  bool has_struck = false;
+  world().on_handover = [&](const std::string& name) {
+    const auto guest = the_store().all<proto::GuestRecord>("guests").at(name);
+    if (!guest.has_move() || !world().one_in(2) || std::exchange(has_struck, true)) return;
+    const uint64_t ends = 1 + world().below(3);
+    world().after(world().between(0us, 5ms), nullptr, [=] {
+      if ((ends & 1) != 0) strike(machine_named(guest.owner()));
+      if ((ends & 2) != 0) strike(machine_named(guest.move().destination()));
+    });
+  };
+  api::DrainRequest request;
+  request.add_places("r1");
+  request.set_cap_bits_per_second(cap);
+  const auto drain = std::make_shared<api::Drain>();
+  await(give_order([=](control::Coordinator& coordinator) {
+          return drain_rack(coordinator, request, *drain);
+        }),
+        "a drain past a standstill");
+  await_calm();
 }
 
 void run_dead_disk_workload(uint64_t seed) {

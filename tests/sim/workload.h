@@ -15,4 +15,8 @@ void run_stall_workload(uint64_t seed);
 // disk hangs or dies for good, and its mirror loses power before it has synced.
 void run_dead_disk_workload(uint64_t seed);
 
+// A move's hosts lose their way to the ledger, or their threads hang, for half a minute from some
+// moment of a pause. Their leaders still hear from them.
+void run_standstill_workload(uint64_t seed);
+
 }  // namespace gangway::sim

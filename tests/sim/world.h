@@ -86,8 +86,9 @@ class World {
 
   Time time{1h};
   std::mt19937_64 random;
-  uint64_t hiccup_odds = 0;    // 0: never
-  Process* current = nullptr;  // whose code is running
+  uint64_t hiccup_odds = 0;      // 0: never
+  bool damages_records = false;  // with --unreadable
+  Process* current = nullptr;    // whose code is running
   std::deque<Machine> machines;
   Time vault_written_at;  // on any of them
   std::function<void(const std::string& guest)> on_pause = [](const std::string&) {};

@@ -85,6 +85,15 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
         }
         co_return reply;
       });
+  network.router().on<proto::AskLibvirt>(
+      net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LibvirtAnswers> {
+        if (!request.needs().empty()) co_await sleep(needs_take);
+        proto::LibvirtAnswers reply;
+        for (const std::string& host : request.hosts()) {
+          if (!hosts_.at(host).away) reply.add_answers()->set_host(host);
+        }
+        co_return reply;
+      });
   network.router().on<proto::CountResends>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::ResendCount> {
         sources_in_tally_ = request.sources_size();

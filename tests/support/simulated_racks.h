@@ -42,6 +42,7 @@ class SimulatedRacks {
   bool hold_stats = false;           // sources do not account for their decided moves
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
+  Duration needs_take{};             // a libvirt needs so long to say that it could run any domain
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 

@@ -26,6 +26,7 @@ class Domains {
   void route(rack::Member& member);
   void start();  // once the host is registered
   DomainReconciler& reconciler() { return reconciler_; }
+  const DomainWatcher& watcher() const { return watcher_; }
 
   // For a move that has just been opened. Returns why the domain must stay, or an empty text. It
   // throws if another attempt may succeed. Call note_move_ended() afterwards, in any case.

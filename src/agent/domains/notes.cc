@@ -1,6 +1,7 @@
 #include "agent/domains/notes.h"
 
 #include <fstream>
+#include <sstream>
 
 #include "base/names.h"
 #include "base/pool.h"
@@ -8,6 +9,13 @@
 namespace gangway::agent {
 
 namespace fs = std::filesystem;
+
+// 0 if there is no such file. One that cannot be read just now is an error, and not a "no".
+static uint64_t instance_in(const Path& file) {
+  uint64_t instance = 0;
+  if (fs::exists(file)) std::istringstream(read_file(file)) >> instance;
+  return instance;
+}
 
 DomainNotes::DomainNotes(Path notes_dir, Path permits_dir)
     : notes_dir_(std::move(notes_dir)), permits_dir_(std::move(permits_dir)) {
@@ -93,9 +101,7 @@ void DomainNotes::clear_unseen(const std::string& uuid) const {
 }
 
 uint64_t DomainNotes::arrival(const std::string& uuid) const {
-  uint64_t instance = 0;
-  std::ifstream(permits_dir_ / (uuid + ".arrival")) >> instance;
-  return instance;
+  return instance_in(permits_dir_ / (uuid + ".arrival"));
 }
 
 void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const {
@@ -109,8 +115,7 @@ void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const 
 
 bool DomainNotes::was_resumable(const std::string& uuid, uint64_t instance) const {
   const auto names_it = [&](const char* extension) {
-    uint64_t noted = 0;
-    return std::ifstream(permits_dir_ / (uuid + extension)) >> noted && noted == instance;
+    return instance_in(permits_dir_ / (uuid + extension)) == instance;
   };
   return names_it(".resumable") ||
          (fs::exists(permits_dir_ / (uuid + ".finishing")) && !names_it(".unfinished"));

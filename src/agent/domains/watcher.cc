@@ -110,8 +110,11 @@ Task<> DomainWatcher::look() {
   }
   std::set<std::string> active;
   for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
-    if (domain.active) active.insert(domain.uuid);
+    if (!domain.active) continue;
+    active.insert(domain.uuid);
+    seen_[domain.uuid].motion = domain.motion;
   }
+  listed_at_ = now();
   std::erase_if(seen_, [&](const auto& entry) {
     return !entry.second.looking && !active.contains(entry.first);
   });
@@ -195,6 +198,11 @@ Task<bool> DomainWatcher::is_published(std::shared_ptr<guest::LocalGuest> instan
 std::string DomainWatcher::last_obstacle(const std::string& uuid) const {
   const auto seen = seen_.find(uuid);
   return seen != seen_.end() ? seen->second.obstacle : "";
+}
+
+DomainHost::Listed::Motion DomainWatcher::motion_of(const std::string& uuid) const {
+  const auto seen = seen_.find(uuid);
+  return seen != seen_.end() ? seen->second.motion : DomainHost::Listed::kRuns;
 }
 
 Task<> DomainWatcher::mark_outdated(std::shared_ptr<guest::LocalGuest> instance,

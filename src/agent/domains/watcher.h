@@ -37,6 +37,9 @@ class DomainWatcher {
   // Whether the ledger is known to have the definition that libvirt has now. It asks neither.
   Task<bool> is_published(std::shared_ptr<guest::LocalGuest> instance);
   std::string last_obstacle(const std::string& uuid) const;
+  // By libvirt's last list, and when that came.
+  guest::DomainHost::Listed::Motion motion_of(const std::string& uuid) const;
+  Time listed_at() const { return listed_at_; }
   void on_store_changed();  // another store may have older definitions
 
  private:
@@ -51,6 +54,7 @@ class DomainWatcher {
     Time doubt_until;      // the record may differ from `digest`, by a call that arrives late
     std::string obstacle;  // in the last reading
     std::string last_error;
+    guest::DomainHost::Listed::Motion motion{};
   };
 
   Task<> notice_changes();
@@ -81,6 +85,7 @@ class DomainWatcher {
   bool is_guarded_ = true;            // run() finds out before it describes any domain
   std::set<std::string> unguarded_;   // the UUIDs whose notes others have removed
   std::map<std::string, Seen> seen_;  // the active domains, by UUID
+  Time listed_at_ = now();
 };
 
 }  // namespace gangway::agent

@@ -4,6 +4,7 @@ import {byId, bytes, count, element} from './parts.js';
 
 const racks = new Map();
 const hosts = new Map();
+let laid = null;  // the hosts that those are for, with their racks
 
 function lay(status) {
   racks.clear();
@@ -23,9 +24,9 @@ function lay(status) {
 }
 
 export function drawMap(status, drain) {
-  if (status.hosts.length !== hosts.size || status.hosts.some(host => !hosts.has(host.name))) {
-    lay(status);
-  }
+  const layout = status.hosts.map(host => `${host.rack} ${host.name}`).join();
+  if (layout !== laid) lay(status);
+  laid = layout;
   const leaving = new Set(drain?.places);
   const entered = new Set(
       drain?.uplinks.filter(link => link.bytes_in > link.bytes_out).map(link => link.rack));

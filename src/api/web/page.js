@@ -26,13 +26,20 @@ function drawHealth(status) {
   const guests = Object.values(status.guests).reduce((a, b) => a + b, 0);
   const short = status.images.under_replicated;
   const disputes = status.disputes.length;
+  const unmanaged = status.hosts.flatMap(host => host.unmanaged_guests).length;
+  const warning = (number, noun) => number ? [item(false, `${count(number)} ${noun}`)] : [];
+  const down = ['stopped', 'failed', 'paused', 'unknown', 'unreadable'].some(state => status.guests[state]);
   byId('health').replaceChildren(
       ...(disputes ? [item(false, `WRONG STORE, say ${count(disputes)} hosts`)] : []),
+      ...(status.broken_promise ? [item(false, 'BROKEN PROMISE: see gangway status')] : []),
+      ...warning(status.doubled_guests.length, 'guests run twice'),
+      ...warning(status.unreadable_records.length, 'unreadable records'),
+      ...warning(unmanaged, 'unmanaged guests'),
       census(status.store, member => member.healthy, 'store members'),
       census(status.hosts, host => host.live, 'hosts'),
       ...status.hosts.filter(host => host.slow).slice(0, MOST_SLOW_HOSTS).map(
           host => element('li', 'leaving', `${host.name}: slow ${host.slow}`)),
-      item(!status.guests.failed, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
+      item(!down, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
       item(short === 0, short === 0 ? `${count(status.images.images)} images saved` :
                                       `${count(short)} images short of copies`));
 }

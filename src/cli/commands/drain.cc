@@ -128,6 +128,12 @@ api::Drain choose(Client& client, const Options& options) {
     return client.call<api::Drain>("GET /v1/drains/" + options.id);
   }
   const auto list = client.call<api::DrainList>("GET /v1/drains");
+  if (!list.unreadable().empty()) {
+    throw Error(Error::kCorrupt,
+                "the record of drain {} is unreadable, and it may be the latest; name the drain "
+                "that you mean",
+                list.unreadable(0));
+  }
   const api::Drain *open = nullptr, *latest = nullptr;
   for (const api::Drain& drain : list.drains()) {
     if (drain.trial()) continue;

@@ -40,6 +40,18 @@ api::VmList wait_for_guests(Client& client, const std::string& route,
   }
 }
 
+// Why a guest does not run matters more than its move.
+std::string note_on(const api::Vm& vm) {
+  if (vm.state() != "running" && !vm.last_error().empty()) return vm.last_error();
+  if (!vm.note().empty()) return vm.note();
+  if (!vm.destination().empty()) return "moving to " + vm.destination();
+  if (vm.uncommitted_source().empty()) {
+    return vm.last_error().empty() && !vm.unmovable().empty() ? "cannot move: " + vm.unmovable()
+                                                              : vm.last_error();
+  }
+  return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
+}
+
 void show_started(Invocation& invocation, const api::VmList& list, std::string words = "") {
   size_t running = 0;
   for (const api::Vm& vm : list.vms()) {
@@ -47,7 +59,7 @@ void show_started(Invocation& invocation, const api::VmList& list, std::string w
       ++running;
       continue;
     }
-    words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), vm.last_error());
+    words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), note_on(vm));
     if (vm.state() == "failed") {
       words += fmt::format("  Once that is repaired, run `gangway vm reboot {}`.\n", vm.name());
     }
@@ -80,15 +92,6 @@ void create(Invocation& invocation, const Options& options) {
     elsewhere += fmt::format("{} is on {}, not on {}.\n", vm.name(), vm.host(), named);
   }
   show_started(invocation, created, elsewhere);
-}
-
-std::string note_on(const api::Vm& vm) {
-  if (!vm.destination().empty()) return "moving to " + vm.destination();
-  if (vm.uncommitted_source().empty()) {
-    return vm.last_error().empty() && !vm.unmovable().empty() ? "cannot move: " + vm.unmovable()
-                                                              : vm.last_error();
-  }
-  return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
 }
 
 void list(Invocation& invocation, const Options&) {

@@ -69,6 +69,12 @@ std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest
       continue;
     return or_insist(host + " to tell the accepted store what it runs", guest);
   }
+  // Such a record may say either of those things.
+  const auto& unreadable = cluster_.ledger.disputes.unreadable();
+  if (!unreadable.empty() && !is_insisted) {
+    const std::string key = cluster_.ledger.disputes.key(unreadable.begin()->first);
+    return or_insist(fmt::format("the store's unreadable record {} to be repaired", key), guest);
+  }
   return "";
 }
 

@@ -93,9 +93,13 @@ Task<> Closer::close() {
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
-  record.set_result(cancelled ? proto::DrainRecord::CANCELLED
-                    : empty   ? proto::DrainRecord::DRAINED
-                              : proto::DrainRecord::INCOMPLETE);
+  const bool is_sure = cluster_.ledger.hosts.unreadable().empty() &&
+                       std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
+                         return cluster_.ledger.unreadable_record_about(host).empty();
+                       });
+  record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
+                    : empty && is_sure ? proto::DrainRecord::DRAINED
+                                       : proto::DrainRecord::INCOMPLETE);
   record.set_state(proto::DrainRecord::FINISHED);
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());

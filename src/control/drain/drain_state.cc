@@ -24,6 +24,16 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   GANGWAY_CHECK(cluster.records.open_drains().contains(id()));
   record = *cluster.ledger.drains.find(id());
   for (const auto& guest : changes.guests) note_guest(guest);
+  // A host may come into the drain with its guests, as when its unreadable record is repaired.
+  for (const auto& host : changes.hosts) {
+    if (!cluster.records.covers(record, host)) continue;
+    for (const auto& guest : cluster.ledger.guests_of(host)) {
+      const bool is_own = cluster.ledger.guests.find(guest)->owner() == host;
+      const auto known = guests.find(guest);
+      if (is_own && (known == guests.end() || known->second.stage == Stage::kGone))
+        note_guest(guest);
+    }
+  }
   for (const auto& name : changes.moves) {
     if (const auto* move = cluster.ledger.moves.find(name)) note_move(*move);
   }

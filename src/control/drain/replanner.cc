@@ -5,6 +5,8 @@ namespace {
 
 // A guest sent to the wrong rack costs about as long as this, so the survey is worth waiting for.
 constexpr Duration kSurveyWait = 1s;
+// Longer than one question may take. Those about other guests may follow each other without end.
+constexpr Duration kLibvirtWait = 20s;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
 constexpr Duration kAskLibvirtAgain = 30s;  // about a domain that has a destination
@@ -97,8 +99,8 @@ bool Replanner::is_worth_correcting() const {
 void Replanner::consider_planning() {
   if (is_worth_correcting()) state_.invalidate_plan();
   if (state_.plan != PlanState::kStale || state_.count(Stage::kWaiting) == 0) return;
-  if (now() < next_plan_ || (!has_started() && (awaits_survey() || cluster_.libvirt.is_asking())))
-    return;
+  const bool awaits_libvirt = cluster_.libvirt.is_asking() && now() < state_.began + kLibvirtWait;
+  if (now() < next_plan_ || (!has_started() && (awaits_survey() || awaits_libvirt))) return;
   state_.plan = PlanState::kMakingStale;  // until plan() has read the state
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();

@@ -4,6 +4,7 @@
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/forget_host.h"
+#include "control/requests/guest_state.h"
 #include "control/reserves.h"
 
 namespace gangway::control {
@@ -135,6 +136,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   ClusterView& cluster = reconciler->cluster;
   const std::string& host = request.host();
   const auto* record = ledger_.hosts.find(host);
+  ledger_.hosts.require_readable(host);
   if (record == nullptr) throw Error(Error::kNotFound, "there is no host {}", host);
   const std::string boot_id = record->boot_id();
   // The host's leader may be about to notice that it is gone.
@@ -221,6 +223,7 @@ Task<proto::GroupRecord> ClusterApi::update_group(api::UpdateGroup request, std:
 Task<> ClusterApi::delete_group(std::string name, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+    records_.groups.require_readable(name);
     if (const auto revision = records_.groups.revision(name)) {
       records_.groups.erase(transaction, name, revision);
     }
@@ -282,9 +285,8 @@ Task<api::Status> ClusterApi::status() {
   for (const std::string& text : coordinator_.differing_settings())
     status.add_differing_settings(text);
   for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
-  for (const auto& [state, guests] : records_.states()) {
-    if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;
-  }
+  for (const auto& [state, guests] : count_states(*reconciler))
+    (*status.mutable_guests())[state] = guests;
   status.mutable_doubled_guests()->Add(records_.doubled().begin(), records_.doubled().end());
   *status.mutable_images() = reconciler->images.health();
   status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());

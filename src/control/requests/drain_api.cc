@@ -218,6 +218,7 @@ api::DrainList DrainApi::list_drains(const SafetyEvidence& evidence) {
   }
   api::DrainList list;
   for (const auto& [revision, id] : drains) *list.add_drains() = reconciler->progress(id, evidence);
+  for (const auto& [id, entry] : ledger_.drains.unreadable()) list.add_unreadable(id);
   return list;
 }
 

@@ -80,6 +80,7 @@ void check_rack(const Records& records, const std::string& rack) {
 
 void check_place(const Records& records, const std::string& place) {
   if (!records.hosts_in(place).empty() || !records.rack_of(place).empty()) return;
+  records.ledger.hosts.require_readable(place);
   throw Error(Error::kNotFound, "there is no rack or host {}; `gangway host list` lists them",
               place);
 }

@@ -66,6 +66,7 @@ void stage_removal(const ClusterView& cluster, const std::string& host, etcd::Tr
 
 Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
   check_name("a host", host);
+  cluster.ledger.hosts.require_readable(host);
   const auto is_known = [&] { return cluster.ledger.hosts.find(host) != nullptr; };
   // The host's leader may be about to notice that it is gone.
   co_await cluster.term.until([&] { return !is_known() || cluster.racks.unreachable(host); },

@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
+#include "control/requests/guest_state.h"
 #include "control/reserves.h"
 #include "control/roll_call.h"
 #include "ledger/rules/domains.h"
@@ -192,12 +193,14 @@ State::State seen_state(const proto::GuestRecord& guest) {
   return guest.state() == State::RUNNING ? guest.starting() : guest.state();
 }
 
-void describe_guest(const Records& records, const proto::GuestRecord& guest, api::Vm& vm) {
+void describe_guest(const Reconciler& reconciler, const proto::GuestRecord& guest, api::Vm& vm) {
   const proto::GuestDefinition& definition = guest.definition();
   vm.set_name(definition.name());
-  vm.set_rack(records.rack_of(guest.owner()));
+  vm.set_rack(reconciler.cluster.records.rack_of(guest.owner()));
   vm.set_host(guest.owner());
-  vm.set_state(state_name(seen_state(guest)));
+  const GuestState seen = state_of(reconciler, guest);
+  vm.set_state(seen.state);
+  vm.set_note(seen.note);
   vm.set_epoch(guest.epoch());
   vm.set_destination(guest.move().destination());
   vm.set_memory_bytes(definition.memory_bytes());
@@ -379,7 +382,7 @@ Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests
   api::VmList list;
   for (const auto& name : guests) {
     if (const auto* guest = ledger_.guests.find(name))
-      describe_guest(records_, *guest, *list.add_vms());
+      describe_guest(reconciler, *guest, *list.add_vms());
   }
   co_return list;
 }
@@ -389,7 +392,7 @@ api::VmList GuestApi::list_vms() {
   api::VmList list;
   for (const auto& [name, guest] : ledger_.guests.all()) {
     api::Vm& vm = *list.add_vms();
-    describe_guest(records_, guest.record, vm);
+    describe_guest(*reconciler, guest.record, vm);
     add_what_fencing_knows(*reconciler, guest.record, vm);
   }
   for (const auto& [name, entry] : ledger_.guests.unreadable()) {

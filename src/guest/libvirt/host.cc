@@ -89,6 +89,29 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   return found;
 }
 
+std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags) {
+  virDomainPtr* domains = nullptr;
+  const int count = check(virConnectListAllDomains(connection, &domains, flags));
+  const auto array = own(domains, free);
+  std::vector<DomainHandle> handles;
+  handles.reserve(count);
+  for (int i = 0; i < count; ++i) handles.emplace_back(domains[i]);
+  return handles;
+}
+
+DomainHost::Listed::Motion motion_of(const DomainHandle& domain) {
+  using Listed = DomainHost::Listed;
+  int state = 0, reason = 0;
+  // It may have just gone, which is no reason for the whole list to fail.
+  if (virDomainGetState(domain.get(), &state, &reason, 0) != 0) return Listed::kStopsForOtherReason;
+  if (state == VIR_DOMAIN_RUNNING || state == VIR_DOMAIN_BLOCKED) return Listed::kRuns;
+  const bool is_paused = state == VIR_DOMAIN_PAUSED;
+  if (state == VIR_DOMAIN_PMSUSPENDED || (is_paused && reason == VIR_DOMAIN_PAUSED_USER))
+    return Listed::kSuspended;
+  return is_paused && reason == VIR_DOMAIN_PAUSED_IOERROR ? Listed::kDiskError
+                                                          : Listed::kStopsForOtherReason;
+}
+
 std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersion) ask) {
   unsigned long version = 0;
   check(ask(connection, &version));
@@ -128,16 +151,18 @@ class Host final : public DomainHost {
 
   std::vector<Listed> list() override {
     return connection_.call("listing domains", "", [](virConnectPtr to) {
-      virDomainPtr* domains = nullptr;
-      const int count = check(virConnectListAllDomains(to, &domains, 0));
-      const auto array = own(domains, free);
       std::vector<Listed> listed;
-      for (int i = 0; i < count; ++i) {
-        const DomainHandle domain(domains[i]);
+      for (const DomainHandle& domain : list_domains(to, 0)) {
         char uuid[VIR_UUID_STRING_BUFLEN] = {};
         virDomainGetUUIDString(domain.get(), uuid);
         listed.push_back({uuid, virDomainGetName(domain.get()),
                           static_cast<int>(virDomainGetID(domain.get())) != -1});
+      }
+      constexpr unsigned kNotRunning =
+          VIR_CONNECT_LIST_DOMAINS_PAUSED | VIR_CONNECT_LIST_DOMAINS_OTHER;
+      for (const DomainHandle& domain : list_domains(to, kNotRunning)) {
+        const auto found = std::ranges::find(listed, virDomainGetName(domain.get()), &Listed::name);
+        if (found != listed.end()) found->motion = motion_of(domain);
       }
       return listed;
     });

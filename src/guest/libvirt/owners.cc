@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <condition_variable>
-#include <fstream>
 #include <iomanip>
 #include <sstream>
 #include <thread>
@@ -187,7 +186,9 @@ std::string Owners::note_at_source(const std::string& uri, const std::string& uu
                                       });
 }
 
-bool Owners::has_files() const { return std::ifstream(list_).peek() != EOF; }
+bool Owners::has_files() const {
+  return std::filesystem::exists(list_) && std::filesystem::file_size(list_) > 0;
+}
 
 void Owners::lock(Duration how_long) { hold(kLockedByte, how_long, /*gives_way=*/false); }
 void Owners::lock_until_asked(Duration at_most) { hold(kLockedByte, at_most, /*gives_way=*/true); }

@@ -18,7 +18,8 @@
 
 namespace gangway::ledger {
 
-constexpr int kMaxUnmanagedNames = 16;  // in a HostRecord, whose size the ledger limits
+constexpr int kMaxUnmanagedNames = 16;   // in a HostRecord, whose size the ledger limits
+constexpr size_t kMaxStandstills = 192;  // guests that one host tells of; a Join has a kilobyte
 
 // With no field set, the change does nothing.
 struct Effect {

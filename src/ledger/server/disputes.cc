@@ -77,7 +77,8 @@ bool is_disputed(const Ledger& ledger) {
   const auto stands = [](const auto& entry) {
     return entry.second.record.has_mark() && !entry.second.record.accepted();
   };
-  return std::ranges::count_if(ledger.disputes.all(), stands) >= kMinDisputes;
+  const auto unreadable = std::ssize(ledger.disputes.unreadable());  // these may stand too
+  return std::ranges::count_if(ledger.disputes.all(), stands) + unreadable >= kMinDisputes;
 }
 
 }  // namespace gangway::ledger

@@ -58,7 +58,7 @@ Task<> Election::stand() {
   const Table<proto::CoordinatorRecord>& elections = ledger_.elections;
   const Revision heartbeat = elections.revision(kHeartbeatName);
   etcd::Transaction transaction;
-  elections.expect(transaction, kHeartbeatName, heartbeat);
+  elections.renew(transaction, kHeartbeatName, {});
   const Term term{elections.revision(Ledger::kCoordinator)};
 
   // An earlier process of this very host is dead, for this one listens on its port.
@@ -80,7 +80,12 @@ Task<> Election::stand() {
 Task<> Election::take_over(Term term, etcd::Transaction grounds) {
   // So no term outlives this process, nor the store in which it was won.
   self_.set_process(ledger_.lineage.own_era());
-  ledger_.elections.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
+  // An unreadable record is nobody's term. Without a coordinator, no command could even name it.
+  if (ledger_.elections.unreadable().contains(Ledger::kCoordinator)) {
+    ledger_.elections.renew(grounds, Ledger::kCoordinator, self_);
+  } else {
+    ledger_.elections.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
+  }
   grounds.writes[ledger_.elections.key(kHeartbeatName)] = "";
   const etcd::Outcome outcome = co_await ledger_.lineage.transact(std::move(grounds));
   co_await ledger_.cache.reach(outcome.revision);

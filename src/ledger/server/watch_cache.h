@@ -105,6 +105,7 @@ class Table : public KeyPrefix {
 
   struct Unreadable {
     std::string value;
+    Revision revision = 0;
     std::optional<Record> replaced;  // the last readable version, if this cache saw it go
   };
   const std::map<std::string, Unreadable, std::less<>>& unreadable() const { return unreadable_; }
@@ -132,6 +133,13 @@ class Table : public KeyPrefix {
     expect(to, name, revision);
     overwrite(to, name, record);
   }
+  // As put() at the revision that this cache has, even if the record is unreadable. It is for a
+  // record that holds nothing which its writer does not know.
+  void renew(etcd::Transaction& to, std::string_view name, const Record& record) const {
+    const auto damaged = unreadable_.find(name);
+    to.expect[key(name)] = damaged != unreadable_.end() ? damaged->second.revision : revision(name);
+    overwrite(to, name, record);
+  }
   // Expects nothing. Throws Error::kInvalid if the record could not be read back.
   void overwrite(etcd::Transaction& to, std::string_view name, const Record& record) const {
     std::string value = record.SerializeAsString();
@@ -150,7 +158,7 @@ class Table : public KeyPrefix {
            bool is_next) override {
     if (this->revision(name) == revision) return;
     Record record;
-    if (!record.ParseFromString(value)) return set_unreadable(name, value, is_next);
+    if (!record.ParseFromString(value)) return set_unreadable(name, {value, revision}, is_next);
     unreadable_.erase(name);
     Stored<Record>& stored = records_[name];
     const Stored<Record> before = std::exchange(stored, {std::move(record), revision});
@@ -158,10 +166,10 @@ class Table : public KeyPrefix {
       observer(name, before.revision != 0 ? &before.record : nullptr, &stored.record);
     }
   }
-  void set_unreadable(const std::string& name, const std::string& value, bool is_next) {
+  void set_unreadable(const std::string& name, Unreadable entry, bool is_next) {
     spdlog::critical("the store's record {} is unreadable; see docs/store.md", key(name));
-    Unreadable entry{value};
     if (const Record* before = find(name); before != nullptr && is_next) entry.replaced = *before;
+    if (unreadable_.contains(name) && is_next) entry.replaced = unreadable_[name].replaced;
     unset(name);
     unreadable_[name] = std::move(entry);
   }

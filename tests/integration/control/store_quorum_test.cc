@@ -71,6 +71,18 @@ TEST_F(StoreQuorumTest, AMemberThatIsDownIsNotCountedOn) {
   });
 }
 
+TEST_F(StoreQuorumTest, AMemberWithADnsNameMayBeAnyHostOfItsRackThatHasAnIpAddress) {
+  test([&]() -> Task<> {
+    proto::ControlSettings control;
+    control.set_address("localhost:21001");  // where nothing listens
+    control.set_rack("r3");
+    co_await store_.put(coordinator().records().settings.key("c1"), control.SerializeAsString());
+    co_await kill_member(2);
+    co_await expect_refusal("r3-h01");
+    EXPECT_TRUE((co_await drain("r2-h01")).safe_to_switch_off());
+  });
+}
+
 TEST_F(StoreQuorumTest, SafeIsTakenBackWhileAnotherMemberIsDown) {
   test([&]() -> Task<> {
     co_await add_hosts();

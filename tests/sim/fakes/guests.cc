@@ -295,6 +295,12 @@ std::map<std::string, Tenant>& tenants() {
 }
 
 bool Tenant::is_running() const { return runner != nullptr && runner->running; }
+bool Tenant::is_paused() const {
+  return runner != nullptr && !runner->running && (runner->alive || has_paused_copy());
+}
+bool Tenant::is_throttled() const {
+  return is_running() && runner->slowing > 0 && now() < runner->slowed_until;
+}
 bool Tenant::has_paused_copy() const { return paused_copy != nullptr && paused_copy->alive; }
 const Machine& Tenant::machine() const { return runner->machine; }
 
@@ -306,6 +312,11 @@ void end_guests_on(const Machine& machine) {
 
 void crash_a_guest() {
   if (GuestProcess* process = any_process([](auto&) { return true; })) process->die();
+}
+
+void crash_guest_on(const Machine& machine) {
+  if (GuestProcess* process = any_process([&](auto& each) { return &each.machine == &machine; }))
+    process->die();
 }
 
 // Only before its source is paused. No check can see a flip that comes after the last check.

@@ -38,6 +38,8 @@ struct Tenant {
   bool lost = false;  // a fault has ended the copy that it was entrusted to
 
   bool is_running() const;
+  bool is_paused() const;  // it does not run, though a copy that could is alive
+  bool is_throttled() const;
   bool has_paused_copy() const;
   const Machine& machine() const;
 };
@@ -46,6 +48,7 @@ std::map<std::string, Tenant>& tenants();
 
 void end_guests_on(const Machine& machine);
 void crash_a_guest();
+void crash_guest_on(const Machine& machine);
 void flip_a_bit_in_an_arriving_guest();
 size_t live_guest_processes();
 

@@ -114,9 +114,13 @@ class Host : public guest::DomainHost {
   std::vector<Listed> list() override {
     std::vector<Listed> listed;
     for (const auto& [uuid, domain] : domains()) {
-      const bool active =
-          active_on(machine_, uuid) != nullptr || now() < libvirtd(machine_).listed_until[uuid];
-      if (definitions().contains(uuid) || active) listed.push_back({uuid, domain.name, active});
+      const Qemu* qemu = active_on(machine_, uuid);
+      const bool active = qemu != nullptr || now() < libvirtd(machine_).listed_until[uuid];
+      if (!definitions().contains(uuid) && !active) continue;
+      listed.push_back({uuid, domain.name, active});
+      if (qemu == nullptr || qemu->running) continue;
+      listed.back().motion =
+          qemu->hold || qemu->arriving ? Listed::kStopsForOtherReason : Listed::kSuspended;
     }
     return listed;
   }
@@ -181,11 +185,13 @@ class Host : public guest::DomainHost {
     return definitions().erase(uuid) != 0 ? "a folder" : "";
   }
   bool has_managed_save(const std::string&) override { return false; }
-  void boot(const std::string& uuid, const proto::SavedDomain&, From) override {
+  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
     require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
     if (active_on(machine_, uuid) != nullptr) return;
     const Domain& domain = domains().at(uuid);
     require(!domain.managed, "{} is restarted behind its manager's back", domain.name);
+    if (saved.xml().empty() && (from == From::kSaved || !definitions().contains(uuid)))
+      throw Error(Error::kCorrupt, "its XML cannot be parsed");
     if (starts_may_fail && world().one_in(3)) {
       note("a start failed");
       throw Error(Error::kFailed, "its disk is locked");

@@ -118,6 +118,7 @@ Task<bool> Network::knock(std::string, std::string address, Duration allowed) {
 Task<ConnectionPtr> Network::dial(std::string, std::string address,
                                   std::optional<Duration> timeout) {
   const Machine& here = world().current->machine;
+  if (address.empty()) throw Error(Error::kUnknown, "there is no address to dial");
   const Machine& there = sim::machine_named(address);
   const Time deadline = now() + timeout.value_or(failure_timeout_);
   for (Time next_try = now(); now() < deadline; co_await sleep(20ms)) {

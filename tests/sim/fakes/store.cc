@@ -17,25 +17,49 @@ Store*& serving_store() {
 
 static auto& watchers = *new std::map<Process*, CondVar>;
 
+static void wake_watchers() {
+  for (auto& [process, signal] : watchers) {
+    world().after(world().delay(1ms, 2s), process, [&signal] { signal.notify(); });
+  }
+}
+
+etcd::Entry Store::served(etcd::Entry entry) const {
+  if (damaged.contains(entry.key)) entry.value = "\xff\xff\xff";
+  return entry;
+}
+
+void Store::damage(const std::string& key) {
+  damaged.insert(key);
+  entries.at(key).revision = ++revision;
+  history.push_back({served(entries.at(key)), false});
+  wake_watchers();
+}
+
+void Store::repair(const std::string& key) {
+  if (damaged.erase(key) == 0) return;
+  entries.at(key).revision = ++revision;
+  history.push_back({entries.at(key), false});
+  wake_watchers();
+}
+
 etcd::Outcome Store::apply(const etcd::Transaction& transaction) {
   require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMaxKeys,
           "a transaction has too many keys");
   etcd::Outcome outcome{.succeeded = true, .revision = revision};
   for (const auto& [key, expected] : transaction.expect) {
-    outcome.found[key] = entries.contains(key) ? entries[key] : etcd::Entry{key};
+    outcome.found[key] = entries.contains(key) ? served(entries[key]) : etcd::Entry{key};
     outcome.succeeded &= outcome.found[key].revision == expected;
   }
   if (!outcome.succeeded) return outcome;
   for (const auto& [key, value] : transaction.writes) {
     if (!value && !entries.contains(key)) continue;
+    damaged.erase(key);
     if (value) observer(key, entries[key].value, *value);
     history.push_back({entries[key] = {key, value.value_or(""), revision + 1}, !value});
     if (!value) entries.erase(key);
   }
   if (!history.empty()) revision = history.back().entry.revision;
-  for (auto& [process, signal] : watchers) {
-    world().after(world().delay(1ms, 2s), process, [&signal] { signal.notify(); });
-  }
+  wake_watchers();
   return {.succeeded = true, .revision = revision};
 }
 
@@ -106,7 +130,7 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const sim::Store* store = serving_store();
   co_await transact({});
   std::vector<Entry> entries;
-  for (const auto& [key, entry] : store->entries) entries.push_back(entry);
+  for (const auto& [key, entry] : store->entries) entries.push_back(store->served(entry));
   page(std::move(entries));
   co_return store->revision;
 }

@@ -22,6 +22,12 @@ struct Store {
     return records;
   }
 
+  // Until the key is written or repaired, clients get garbage for it. all() still gives the record.
+  void damage(const std::string& key);
+  void repair(const std::string& key);
+  etcd::Entry served(etcd::Entry entry) const;
+  std::set<std::string> damaged;
+
   bool has_majority = true;
   etcd::Revision revision = 1;
   etcd::Revision compacted = 0;

@@ -4,7 +4,6 @@
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
-#include <fstream>
 #include <set>
 #include <sstream>
 
@@ -29,7 +28,7 @@ std::optional<std::string> shared_file_system(const Path& directory, dev_t devic
       "nfs",    "nfs4", "cifs",   "smb3",           "ceph",           "9p",
       "lustre", "gpfs", "beegfs", "fuse.glusterfs", "fuse.ceph-fuse", "virtiofs"};
   static const std::set<std::string> kOnSharedDisk{"gfs2", "ocfs2"};
-  std::ifstream mounts("/proc/self/mountinfo");
+  std::istringstream mounts(read_file("/proc/self/mountinfo"));  // or all would seem local
   for (std::string line; std::getline(mounts, line);) {
     std::string skipped, numbers, type, source;
     std::istringstream(line) >> skipped >> skipped >> numbers;

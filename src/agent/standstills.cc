@@ -1,0 +1,77 @@
+#include "agent/standstills.h"
+
+#include "base/names.h"
+#include "ledger/rules/guests.h"
+
+namespace gangway::agent {
+namespace {
+
+using proto::Standstill;
+using Pause = guest::LocalGuest::Pause;
+using Reasons = std::map<std::string, Standstill::Why>;  // by guest
+
+constexpr Duration kLookEvery = 250ms;
+constexpr Duration kWorthTelling = 3s;  // far longer than a move's usual pause
+constexpr Duration kListLasts = 3s;     // libvirt is asked twice a second
+
+std::optional<Standstill::Why> why_still(guest::LocalGuest& instance, const Domains* domains) {
+  // Others may have started such a domain again.
+  if (!instance.vmm().is_alive())
+    return instance.definition().has_libvirt() ? Standstill::UNCONFIRMED : Standstill::ENDED;
+  if (instance.pause() == Pause::kForMove) return Standstill::MOVE;
+  const bool is_unknown = instance.pause() == Pause::kUnknown;
+  if (!is_unknown && !instance.has_run_here()) return std::nullopt;  // it is still being filled
+  if (domains == nullptr || !instance.definition().has_libvirt())
+    return is_unknown ? std::optional(Standstill::UNCONFIRMED) : std::nullopt;
+
+  using Listed = guest::DomainHost::Listed;
+  const Listed::Motion motion =
+      domains->watcher().motion_of(instance.definition().libvirt().uuid());
+  const bool is_current = now() < domains->watcher().listed_at() + kListLasts;
+  if (is_current && motion == Listed::kRuns) return std::nullopt;
+  if (instance.vmm().is_held()) return is_unknown ? Standstill::UNCONFIRMED : Standstill::MOVE;
+  if (!is_current) return Standstill::LIBVIRT_SILENT;
+  if (motion == Listed::kSuspended) return Standstill::SUSPENDED;
+  return motion == Listed::kDiskError ? Standstill::DISK_ERROR : Standstill::LIBVIRT;
+}
+
+Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconciler,
+                     const Domains* domains) {
+  Reasons reasons;
+  for (const std::string& guest : reconciler.unsettled()) reasons[guest] = Standstill::UNCONFIRMED;
+  for (const std::string& guest : guests.unadopted()) reasons[guest] = Standstill::UNCONFIRMED;
+  std::set<std::string> running;  // beside a copy that is yet to be ended, perhaps
+  for (const auto& instance : guests.all()) {
+    const auto why = why_still(*instance, domains);
+    if (why) reasons[instance->name()] = *why;
+    if (!why) running.insert(instance->name());
+  }
+  for (const std::string& guest : running) reasons.erase(guest);
+  return reasons;
+}
+
+}  // namespace
+
+Task<> report_standstills(rack::Member& member, const LocalGuests& guests,
+                          const GuestReconciler& reconciler, const Domains* domains) {
+  for (std::map<std::string, Time> since;; co_await sleep(kLookEvery)) {
+    const Reasons reasons = find_reasons(guests, reconciler, domains);
+    std::erase_if(since, [&](const auto& entry) { return !reasons.contains(entry.first); });
+    std::set<std::pair<Standstill::Why, uint32_t>> lasting;
+    for (const auto& [guest, why] : reasons) {
+      if (now() >= since.try_emplace(guest, now()).first->second + kWorthTelling)
+        lasting.emplace(why, checksum_of_name(guest));
+    }
+    // The gravest reasons come first.
+    while (lasting.size() > ledger::kMaxStandstills) lasting.erase(std::prev(lasting.end()));
+    std::vector<Standstill> standstills;
+    for (const auto& [why, guest] : lasting) {
+      if (standstills.empty() || standstills.back().why() != why)
+        standstills.emplace_back().set_why(why);
+      standstills.back().add_guests(guest);
+    }
+    member.set_standstills(standstills);
+  }
+}
+
+}  // namespace gangway::agent

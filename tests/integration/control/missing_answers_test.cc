@@ -1,0 +1,158 @@
+// An unreadable record is not an absent one, and a silent host holds up only what needs it.
+#include <gmock/gmock.h>
+
+#include "control/reconciler.h"
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::GuestRecord;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class MissingAnswersTest : public CoordinatorTest {
+ protected:
+  Task<> put(std::string key, std::string value) {
+    co_await store_.put(std::move(key), std::move(value));
+    co_await coordinator().catch_up();
+  }
+  Task<> damage(std::string key) { return put(std::move(key), "\xff\xff"); }
+  ledger::Ledger& ledger() { return control_->ledger; }
+
+  // It is too large for any host, so it waits for good.
+  Task<> add_lost_domain(std::string name, std::string host) {
+    GuestRecord lost;
+    lost.mutable_definition()->set_name(name);
+    lost.mutable_definition()->set_memory_bytes(2 * kHost);
+    lost.mutable_definition()->mutable_libvirt()->set_uuid(name);
+    lost.mutable_definition()->mutable_libvirt()->set_lists_boot_needs(true);
+    lost.set_state(GuestRecord::STOPPED);
+    lost.set_owner(host);
+    lost.set_boot_id("boot");
+    co_await put(ledger().guests.key(name), lost.SerializeAsString());
+  }
+};
+
+TEST_F(MissingAnswersTest, AnUnreadableRecordOfTheCoordinatorIsReplaced) {
+  test([&]() -> Task<> {
+    const auto term = control_->election.term();
+    co_await damage(ledger().elections.key(ledger::Ledger::kCoordinator));
+    co_await eventually(
+        [&] { return control_->election.term() != term && coordinator().leading(); });
+    EXPECT_TRUE((co_await drain("r1")).safe_to_switch_off());
+  });
+}
+
+TEST_F(MissingAnswersTest, AnUnreadableListOfSilentRacksDoesNotEndTheCoordinator) {
+  test([&]() -> Task<> {
+    const auto& silences = coordinator().records().unreachable_racks;
+    co_await damage(silences.key(kUnreachableRacks));
+    proto::LeaderRecord nobody;
+    nobody.set_host("r3-h01");
+    nobody.set_address(store_.address(21999));
+    co_await put(ledger().leaders.key("r3"), nobody.SerializeAsString());
+    co_await eventually([&] { return silences.find(kUnreachableRacks) != nullptr; });
+    EXPECT_THAT(silences.find(kUnreachableRacks)->racks(), ElementsAre("r3"));
+  });
+}
+
+TEST_F(MissingAnswersTest, UnreadableSettingsRelaxNothing) {
+  test([&]() -> Task<> {
+    const auto& settings = coordinator().records().settings;
+    proto::ControlSettings strict;
+    strict.set_copies(3);
+    co_await put(settings.key("other"), strict.SerializeAsString());
+    co_await damage(settings.key("other"));
+    // This host writes its own again.
+    const std::string self = control_->network.identity().name;
+    co_await damage(settings.key(self));
+    EXPECT_EQ(coordinator().reconciler()->cluster.settings.copies, 3);
+    co_await eventually([&] { return settings.find(self) != nullptr; });
+    EXPECT_EQ(coordinator().reconciler()->cluster.settings.copies, 3);
+    EXPECT_FALSE(coordinator().reconciler()->cluster.settings.restart_domains);
+  });
+}
+
+TEST_F(MissingAnswersTest, NoCommandTakesAnUnreadableRecordForNone) {
+  test([&]() -> Task<> {
+    const std::string id = (co_await drain("r1-h01")).id();
+    co_await damage(ledger().drains.key(id));
+    EXPECT_EQ(co_await failure_of(drain_api().confirmed_report(id)), Error::kCorrupt);
+    EXPECT_THAT(drain_api().list_drains().unreadable(), ElementsAre(id));
+
+    co_await damage(coordinator().records().groups.key("db"));
+    EXPECT_EQ(co_await failure_of(cluster_api().delete_group("db", "ada")), Error::kCorrupt);
+
+    co_await damage(ledger().hosts.key("r3-h03"));
+    api::ForgetHost forget;
+    forget.set_host("r3-h03");
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(forget, "ada")), Error::kCorrupt);
+    api::ConfirmOff off;
+    off.set_host("r3-h03");
+    EXPECT_EQ(co_await failure_of(cluster_api().confirm_off(off, "ada")), Error::kCorrupt);
+    EXPECT_EQ(co_await failure_of(cordon("r3-h03")), Error::kCorrupt);
+
+    co_await damage(ledger().guests.key("r1-h02-g01"));
+    const api::Status status = co_await cluster_api().status();
+    EXPECT_TRUE(status.guests().contains("unreadable"));
+  });
+}
+
+TEST_F(MissingAnswersTest, ARestartWaitsForAnUnreadableDispute) {
+  test([&]() -> Task<> {
+    co_await damage(ledger().disputes.key("r3-h01"));
+    co_await racks_->reboot("r1-h01");
+    co_await eventually([&] { return events("down") + events("rebooted") > 0; });
+    EXPECT_EQ(events("rebooted"), 0);
+    co_await eventually([&] { return !guest("r1-h01-g01").last_error().empty(); });
+    EXPECT_THAT(guest("r1-h01-g01").last_error(), HasSubstr("unreadable record"));
+  });
+}
+
+TEST_F(MissingAnswersTest, AHostThatFellSilentWhileItsRecordWasUnreadableIsNotLive) {
+  test([&]() -> Task<> {
+    const RackLinks& racks = coordinator().reconciler()->cluster.racks;
+    const std::string record = ledger().hosts.find("r1-h02")->SerializeAsString();
+    co_await damage(ledger().hosts.key("r1-h02"));
+    racks_->set_away("r1-h02", true);
+    racks_->set_away("r1-h03", true);
+    co_await eventually([&] { return racks.unreachable("r1-h03"); });
+    co_await put(ledger().hosts.key("r1-h02"), record);
+    co_await eventually([&] { return racks.unreachable("r1-h02"); });
+  });
+}
+
+TEST_F(MissingAnswersTest, ADrainTakesInTheGuestsOfAHostWhoseRecordIsRepaired) {
+  test([&]() -> Task<> {
+    const std::string record = ledger().hosts.find("r1-h02")->SerializeAsString();
+    co_await damage(ledger().hosts.key("r1-h02"));
+    racks_->hold_moves = true;
+    const api::Drain started = co_await start(request("r1"));
+    co_await put(ledger().hosts.key("r1-h02"), record);
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(started)).moves().committed(), 12);
+  });
+}
+
+// An answer takes longer than it lasts, so one of the two domains is always being asked about.
+TEST_F(MissingAnswersTest, QuestionsAboutLostDomainsDoNotKeepADrainFromBeginning) {
+  test([&]() -> Task<> {
+    racks_->needs_take = 12s;
+    proto::HostRecord host = *ledger().hosts.find("r3-h01");
+    host.set_has_libvirt(true);
+    co_await put(ledger().hosts.key(host.name()), host.SerializeAsString());
+    racks_->set_away("r3-h02", true);
+    api::ConfirmOff off;
+    off.set_host("r3-h02");
+    co_await cluster_api().confirm_off(off, "ada");
+    co_await add_lost_domain("first", "r3-h02");
+    co_await eventually([&] { return coordinator().reconciler()->cluster.libvirt.is_asking(); });
+    co_await sleep(100ms);  // so that the second is not part of the same question
+    co_await add_lost_domain("second", "r3-h02");
+    EXPECT_TRUE((co_await drain("r1-h01", "r2")).safe_to_switch_off());
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

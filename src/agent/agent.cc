@@ -33,6 +33,7 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_memory_bytes(settings.memory_bytes);
   host.set_boot_id(settings.boot_id);
   host.set_machine(settings.machine);
+  host.set_answer_key(settings.answer_key);
   host.set_has_libvirt(!settings.guests.libvirt_uri.empty());
   host.set_has_unmanaged_libvirt(has_libvirt_in(settings.unmanaged_libvirt));
   return host;
@@ -77,7 +78,7 @@ Agent::Agent(net::Network& network, Settings settings)
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
   route(network.router());
-  if (domains_) domains_->route(member_);
+  if (domains_) domains_->route(member_, settings_.answer_key);
   ledger_.stored_gangs = [this] {
     std::set<std::string> gangs;
     for (const auto& log : vault_.logs()) gangs.insert(log->gang());
@@ -127,7 +128,8 @@ void Agent::route(net::Router& router) {
     router.on<proto::AskLibvirtOnHost>(
         Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::LibvirtAnswer> {
           member_.require_leader(call);
-          co_return list_unmanaged_domains(settings_.unmanaged_libvirt, request.question());
+          co_return list_unmanaged_domains(settings_.unmanaged_libvirt, request.question(),
+                                           member_.network().identity().name, settings_.answer_key);
         });
   }
   router.on<proto::AskLastWorkOnHost>(Allow::kOwnRack,

@@ -3,6 +3,7 @@
 #include "agent/gauges.h"
 #include "agent/moves.h"
 #include "base/cpu_limiter.h"
+#include "ledger/rules/proofs.h"
 #include "rack/health/monitor.h"
 
 namespace gangway::agent {
@@ -13,8 +14,9 @@ struct Settings {
   Path data_dir;
   Path run_dir;
   std::string boot_id;
-  uint64_t machine = 0;  // as in proto::HostRecord
-  Path arrivals_log;     // optional
+  uint64_t machine = 0;                              // as in proto::HostRecord
+  std::string answer_key = ledger::new_order_key();  // likewise
+  Path arrivals_log;                                 // optional
   guest::Settings guests;
   Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
   HookSettings hooks;

@@ -49,6 +49,7 @@ class LocalGuests {
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
   std::shared_ptr<guest::LocalGuest> domain(const std::string& uuid) const;  // null if none
+  uint64_t room() const { return memory_bytes_ - std::min(used_bytes_, memory_bytes_); }
   Path directory_of(InstanceId instance) const;
 
  private:

@@ -156,8 +156,10 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
       throw Error(Error::kConflict, "the destination has the same domain as another guest");
     domains_->note_arrival(record->definition().libvirt(), instance);
   }
-  const auto local_guest = co_await guests_.create(record->definition(), instance,
-                                                   guest::Start::kEmpty, {}, request.offer());
+  proto::GuestDefinition definition = record->definition();
+  if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record->owner());
+  const auto local_guest =
+      co_await guests_.create(definition, instance, guest::Start::kEmpty, {}, request.offer());
   guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {

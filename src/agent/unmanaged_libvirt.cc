@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "ledger/rules/aliases.h"
 
 namespace gangway::agent {
 namespace {
@@ -28,25 +29,32 @@ bool has_libvirt_in(const Path& folder) {
 
 // libvirt keeps a status file for each domain for as long as that runs, even while libvirtd is
 // down.
-proto::LibvirtAnswer list_unmanaged_domains(const Path& folder, const proto::AskLibvirt& question) {
+proto::LibvirtAnswer list_unmanaged_domains(const Path& folder, const proto::AskLibvirt& question,
+                                            const std::string& host, std::string_view answer_key) {
   proto::LibvirtAnswer answer;
-  if (folder.empty()) return answer;
+  std::vector<std::string> active;
   std::error_code failure;
-  std::filesystem::directory_iterator file(folder / "qemu", failure);
+  std::filesystem::directory_iterator file;
+  if (!folder.empty()) file = std::filesystem::directory_iterator(folder / "qemu", failure);
   for (; !failure && file != std::filesystem::directory_iterator(); file.increment(failure)) {
     if (file->path().extension() != ".xml") continue;
     // An Error's text is valid UTF-8, as the answer must be.
     answer.add_active(Error(Error::kFailed, "{}", file->path().stem().string()).what());
     if (question.uuids().empty()) continue;
-    const std::string uuid = uuid_in(file->path());
-    for (int i = 0; i < question.uuids_size(); ++i) {
-      if (uuid.empty() || uuid == question.uuids(i)) answer.add_running(i);  // it may be any
-    }
+    active.push_back(uuid_in(file->path()));
+    if (!active.back().empty()) continue;
+    failure = std::make_error_code(std::errc::bad_message);  // it may be any domain
+    break;
+  }
+  const proto::AskLibvirt uuids = ledger::with_uuids(question, active);
+  for (int i = 0; i < uuids.uuids_size(); ++i) {
+    if (uuids.uuids(i) != ledger::kUnknownUuid) answer.add_running(i);
   }
   if (failure && failure != std::errc::no_such_file_or_directory) {
     answer.Clear();
     answer.set_error(fmt::format("reading {}: {}", folder.string(), failure.message()));
   }
+  ledger::sign_answer(question, uuids, host, answer_key, answer);
   return answer;
 }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ledger/rules/aliases.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -59,7 +60,7 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       if (guest == nullptr || !guest->definition().has_libvirt()) continue;
       const proto::LibvirtDomain& domain = guest->definition().libvirt();
       std::vector<std::string> needs(domain.needs().begin(), domain.needs().end());
-      needs.push_back(fmt::format("name {} {}", domain.uuid(), domain.name()));
+      needs.push_back(fmt::format("name {} {}", ledger::alias_of(domain.uuid()), domain.name()));
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
       known.move_needs = needs.size();

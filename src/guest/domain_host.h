@@ -64,11 +64,17 @@ class DomainHost {
   // kOwn is this host's definition if it has one, and else `saved`.
   enum class From { kOwn, kSaved };
   virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) = 0;
+  // For a domain that has never run here, before boot(): see libvirt/definition/left_state.h.
+  virtual void set_left_state_aside(const std::string& /*uuid*/, const proto::SavedDomain&) {}
   virtual bool has_managed_save(const std::string& uuid) = 0;
   virtual void label(const std::string& uuid, const proto::LabelDomain& labels) = 0;
   // These two do nothing if there is no such domain. The first survives a loss of power.
   virtual void clear_autostart(const std::string& uuid) = 0;
   virtual void start_if_autostart(const std::string& uuid) = 0;
+  // Clears it, and returns true, if the domain's next boot would take more memory than that.
+  virtual bool clear_autostart_above(const std::string& /*uuid*/, uint64_t /*bytes*/) {
+    return false;
+  }
 
   // For the files that guard domains. It is on the disk that has libvirt's definitions, so that
   // libvirt never starts with a definition but without its guard. It does not block.

@@ -45,6 +45,30 @@ REPLIES = {
 ORDERS = ["MoveOrder", "Reconcile", "RackView", "SurveyHost", "CountResendsOnHost", "Probe"]
 
 
+def spoil(sound, wrong, chance):
+    """`sound`, with one field from `wrong`."""
+    spoilt, kept = type(sound)(), chance.choice(sound.DESCRIPTOR.fields).name
+    for field in sound.DESCRIPTOR.fields:
+        if field.name != kept:
+            wrong.ClearField(field.name)
+    spoilt.CopyFrom(sound)
+    spoilt.ClearField(kept)
+    spoilt.MergeFrom(wrong)
+    return spoilt
+
+
+def report_deaths(lab, hostile):
+    def is_alive(pid):
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{pid}/cmdline").read_bytes()
+
+    dead = [h for h, each in lab.hosts().items() if h != hostile and not is_alive(each["pid"])]
+    print(f"dead daemons: {dead}")
+    for host in dead:
+        print(*lab.layout.host(host).log.read_text().splitlines()[-60:], sep="\n")
+    return bool(dead)
+
+
 class HostileLeader:
     def __init__(self, lab, name, chance):
         self.lab, self.name, self.chance = lab, name, chance
@@ -80,16 +104,7 @@ class HostileLeader:
         return random_message(TYPES[kind](), self.chance, self.words)
 
     def spoilt(self, sound):
-        """With one field replaced."""
-        wrong, spoilt = self.nonsense(sound.DESCRIPTOR.name), type(sound)()
-        kept = self.chance.choice(sound.DESCRIPTOR.fields).name
-        for field in sound.DESCRIPTOR.fields:
-            if field.name != kept:
-                wrong.ClearField(field.name)
-        spoilt.CopyFrom(sound)
-        spoilt.ClearField(kept)
-        spoilt.MergeFrom(wrong)
-        return spoilt
+        return spoil(sound, self.nonsense(sound.DESCRIPTOR.name), self.chance)
 
     def answer(self, peer, method, request):
         """Only a connection's own thread may write to it, so orders ride on its calls."""
@@ -97,6 +112,8 @@ class HostileLeader:
             self.members[peer] = request.address
         if peer in self.members:
             self.direct(peer)
+        if method == "Offer" and self.chance.random() < 0.5:
+            self.pull(peer, request)
         if method not in REPLIES:
             return None
         sound = self.sound_reply(method, request)
@@ -104,6 +121,19 @@ class HostileLeader:
         if dice < 0.05:
             return self.nonsense(REPLIES[method])
         return self.spoilt(sound) if dice < 0.2 else sound
+
+    def pull(self, source, offer):
+        """Any pages of that offer, some of them as patches of pages that it does not have."""
+        count = sum(offer.pages[1::2])
+        wanted = self.chance.getrandbits(count)
+        known = wanted & self.chance.getrandbits(count) * self.chance.randrange(2)
+        bitmap = lambda bits: bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+        pull = TYPES["Pull"](offer=offer.id, wanted=bitmap(wanted), with_signature=bitmap(known))
+        sums = self.chance.randbytes(known.bit_count() * self.chance.choice([32, 64, 64, 128]))
+        ack = TYPES["PullAck"](offer=offer.id, which=pull.wanted, frame=1)
+        for sound, payload, call in (pull, sums, self.chance.getrandbits(30) + 1), (ack, b"", 0):
+            message = self.spoilt(sound) if self.chance.random() < 0.3 else sound
+            source.send(sound.DESCRIPTOR.name, message.SerializeToString(), payload, call)
 
     def sound_reply(self, method, request):
         reply = TYPES[REPLIES[method]]()
@@ -161,15 +191,8 @@ def main(seed=1, seconds=60):
                 hostile.wake_members()
         hostile.listener.close()
 
-        def is_alive(pid):
-            with contextlib.suppress(OSError):
-                return Path(f"/proc/{pid}/cmdline").read_bytes()
-
-        dead = [h for h, each in lab.hosts().items() if h != name and not is_alive(each["pid"])]
-        print(f"seed {seed}: nonsense {dict(hostile.said)}; dead daemons: {dead}")
-        for host in dead:
-            print(*lab.layout.host(host).log.read_text().splitlines()[-30:], sep="\n")
-        return bool(dead)
+        print(f"seed {seed}: nonsense {dict(hostile.said)}")
+        return report_deaths(lab, name)
 
 
 if __name__ == "__main__":

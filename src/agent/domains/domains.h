@@ -23,7 +23,7 @@ class Domains {
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
 
-  void route(rack::Member& member);
+  void route(rack::Member& member, const std::string& answer_key);
   void start();  // once the host is registered
   DomainReconciler& reconciler() { return reconciler_; }
   const DomainWatcher& watcher() const { return watcher_; }
@@ -50,6 +50,8 @@ class Domains {
   Task<> examine(proto::ExaminedHost& answer);  // for `gangway doctor`
 
  private:
+  Task<proto::LibvirtAnswer> signed_answer(proto::AskLibvirt question, std::string host,
+                                           std::string key);
   Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
   Task<proto::Done> label(proto::LabelDomain labels);
   Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);

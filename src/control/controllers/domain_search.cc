@@ -1,5 +1,7 @@
 #include "control/controllers/domain_search.h"
 
+#include "ledger/rules/aliases.h"
+
 namespace gangway::control {
 namespace {
 
@@ -35,7 +37,8 @@ Task<> DomainSearch::search_for_wanted() {
 Task<> DomainSearch::search(std::vector<std::string> uuids) {
   proto::AskLibvirt question;
   question.set_timeout_ms(kHostTimeout / 1ms);
-  question.mutable_uuids()->Add(uuids.begin(), uuids.end());
+  question.set_nonce(random_id());
+  for (const std::string& uuid : uuids) question.add_uuids(ledger::alias_of(uuid));
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
     if (!cluster_.libvirt.may_run_domains(host) || !cluster_.racks.live(host)) continue;
@@ -46,8 +49,10 @@ Task<> DomainSearch::search(std::vector<std::string> uuids) {
   std::vector<Result> results(uuids.size(),
                               {.asked = now(), .answered = answered, .former_hosts = former_hosts});
   const auto take = [&](const std::string& rack, const proto::LibvirtAnswers& reply) {
-    for (const proto::LibvirtAnswer& answer : reply.answers()) {
+    for (proto::LibvirtAnswer answer : reply.answers()) {
       if (!answer.error().empty() || !has(questions[rack].hosts(), answer.host())) continue;
+      const proto::HostRecord* host = cluster_.ledger.hosts.find(answer.host());
+      if (host == nullptr || !ledger::check_answer(question, uuids, *host, answer)) continue;
       answered->insert(answer.host());
       for (const uint32_t index : answer.running()) {
         if (index < results.size()) results[index].running.insert(answer.host());

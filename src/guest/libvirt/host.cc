@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/followed.h"
 #include "guest/libvirt/definition/foresight.h"
 #include "guest/libvirt/definition/kept.h"
+#include "guest/libvirt/definition/left_state.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/definition/overlays.h"
 #include "guest/libvirt/definition/tpm.h"
@@ -43,7 +44,7 @@ bool is_in_transit(const DomainHandle& domain) {
 }
 
 std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid,
-                                                bool active) {
+                                                bool active, const std::string& own_host) {
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || (check(virDomainIsActive(domain.get())) != 0) != active) return std::nullopt;
   DomainHost::Description found{.stamp = stamp_of(domain), .in_transit = is_in_transit(domain)};
@@ -77,6 +78,9 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
     accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
     libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
+    accesses.merge(needs);  // which have those of data files
+    show_reach_of(accesses, own_host, libvirt);
+    show_reach_of_state(uuid, libvirt.name(), own_host);
     const std::set<std::string> boot_needs = Needs::to_boot(live.first_child());
     libvirt.mutable_boot_needs()->Add(boot_needs.begin(), boot_needs.end());
     add_foresight(connection, parse_xml(offered).first_child(), parse_xml(next).first_child(),
@@ -147,7 +151,9 @@ proto::ExaminedHost examine(virConnectPtr connection) {
 class Host final : public DomainHost {
  public:
   explicit Host(const Settings& settings)
-      : connection_(Connection::shared(settings.libvirt_uri)), allowed_(settings.allow) {}
+      : connection_(Connection::shared(settings.libvirt_uri)),
+        name_(settings.host),
+        allowed_(settings.allow) {}
 
   std::vector<Listed> list() override {
     return connection_.call("listing domains", "", [](virConnectPtr to) {
@@ -169,13 +175,15 @@ class Host final : public DomainHost {
   }
 
   std::optional<Description> describe(const std::string& uuid) override {
-    return connection_.call("describing a domain", uuid,
-                            [=](virConnectPtr to) { return libvirt::describe(to, uuid, true); });
+    return connection_.call("describing a domain", uuid, [=, name = name_](virConnectPtr to) {
+      return libvirt::describe(to, uuid, true, name);
+    });
   }
 
   std::optional<Description> describe_stopped(const std::string& uuid) override {
-    return connection_.call("describing a domain", uuid,
-                            [=](virConnectPtr to) { return libvirt::describe(to, uuid, false); });
+    return connection_.call("describing a domain", uuid, [=, name = name_](virConnectPtr to) {
+      return libvirt::describe(to, uuid, false, name);
+    });
   }
 
   bool is_migration_ending(const proto::LibvirtDomain& domain) override {
@@ -202,11 +210,12 @@ class Host final : public DomainHost {
   bool is_held(const proto::LibvirtDomain& domain) override { return Domain::is_latched(domain); }
 
   std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    return connection_.call("defining a domain", uuid, [=, allowed = allowed_](virConnectPtr to) {
-      const std::string xml =
-          saved.persistent() ? checked_xml(to, unpack_xml(saved), uuid, allowed) : "";
-      return replace_definition(to, uuid, xml, saved);
-    });
+    return connection_.call(
+        "defining a domain", uuid, [=, allowed = allowed_for(saved)](virConnectPtr to) {
+          const std::string xml =
+              saved.persistent() ? checked_xml(to, unpack_xml(saved), uuid, allowed) : "";
+          return replace_definition(to, uuid, xml, saved);
+        });
   }
 
   std::string undefine(const std::string& uuid) override {
@@ -223,7 +232,7 @@ class Host final : public DomainHost {
 
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
     connection_.call("starting a domain", uuid, kStartTimeout,
-                     [=, allowed = allowed_](virConnectPtr to) {
+                     [=, allowed = allowed_for(saved)](virConnectPtr to) {
                        const DomainHandle known = find_domain(to, uuid);
                        if (known && check(virDomainIsActive(known.get())) != 0) return;
                        if (known && from == From::kOwn) {
@@ -241,6 +250,17 @@ class Host final : public DomainHost {
                          virDomainDestroy(made.get());
                          throw;
                        }
+                     });
+  }
+
+  void set_left_state_aside(const std::string& uuid, const proto::SavedDomain& saved) override {
+    connection_.call("looking for what others have left", uuid,
+                     [=, allowed = allowed_for(saved)](virConnectPtr to) {
+                       const pugi::xml_document xml =
+                           parse_xml(checked_xml(to, unpack_xml(saved), uuid, allowed));
+                       libvirt::set_left_state_aside(
+                           to, uuid, pugi::xpath_query("domain/name").evaluate_string(xml),
+                           allowed);
                      });
   }
 
@@ -267,6 +287,19 @@ class Host final : public DomainHost {
       if (has_autostart(domain)) check(virDomainSetAutostart(domain.get(), 0));
     });
     sync_definitions();
+  }
+
+  bool clear_autostart_above(const std::string& uuid, uint64_t bytes) override {
+    const uint64_t kib =
+        connection_.call("reading a domain's size", uuid, [=](virConnectPtr to) -> uint64_t {
+          const DomainHandle domain = find_domain(to, uuid);
+          if (!domain) return 0;
+          const pugi::xml_document next = parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE));
+          return next.first_child().child("memory").text().as_ullong();
+        });
+    if (kib <= bytes / kKiB) return false;
+    clear_autostart(uuid);
+    return true;
   }
 
   void start_if_autostart(const std::string& uuid) override {
@@ -319,6 +352,12 @@ class Host final : public DomainHost {
  private:
   static constexpr Duration kStartTimeout = 2min;
 
+  // An earlier release did not record the author.
+  Allowed allowed_for(const proto::SavedDomain& saved) const {
+    if (saved.author().empty() || saved.author() == name_) return allowed_;
+    return Allowed(allowed_, Author{saved.author(), {saved.seen().begin(), saved.seen().end()}});
+  }
+
   void change(std::string_view doing, const std::string& uuid,
               const std::function<void(const DomainHandle&)>& work) {
     connection_.call(doing, uuid, [=](virConnectPtr to) {
@@ -327,6 +366,7 @@ class Host final : public DomainHost {
   }
 
   Connection& connection_;
+  const std::string name_;
   const Allowed allowed_;
   std::atomic<bool> is_guard_new_ = false;  // so libvirtd may not know of it
 };

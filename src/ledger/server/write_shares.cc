@@ -1,5 +1,7 @@
 #include "ledger/server/write_shares.h"
 
+#include <spdlog/spdlog.h>
+
 namespace gangway::ledger {
 namespace {
 
@@ -19,8 +21,13 @@ void WriteShares::charge(const std::string& host, const etcd::Transaction& trans
   if (bytes == 0) return;
   Time& paid_until = paid_until_[host];
   const Time next = std::max(paid_until, now()) + from_seconds(bytes / kBytesPerSecond);
-  if (next > now() + from_seconds(kBurstBytes / kBytesPerSecond))
+  if (next > now() + from_seconds(kBurstBytes / kBytesPerSecond)) {
+    if (now() >= next_warning_) {
+      next_warning_ = now() + 10s;
+      spdlog::warn("{} has written too much to the store, so its calls wait", host);
+    }
     throw Error(Error::kUnknown, "{} has written too much to the store; try again later", host);
+  }
   paid_until = next;
 }
 

@@ -18,6 +18,7 @@ class WriteShares {
 
  private:
   std::map<std::string, Time> paid_until_;  // by host
+  Time next_warning_;
 };
 
 }  // namespace gangway::ledger

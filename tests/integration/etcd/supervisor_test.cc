@@ -51,6 +51,33 @@ TEST(Supervisor, KeepsItsIdentityOnlyWhileItsDiskIsKnownToBeCurrent) {
   });
 }
 
+TEST(Supervisor, MakesRoomInAStoreThatHasReachedItsQuota) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    const int leader = co_await cluster.healthy(3);
+    for (int i = 0; i < 20; ++i) co_await cluster.put("key", std::string(500'000, 'a' + i));
+    co_await cluster.put("key", "kept");
+    const Json alarm{{"action", "ACTIVATE"},
+                     {"alarm", "NOSPACE"},
+                     {"memberID", co_await identity_of(cluster, leader)}};
+    co_await cluster.etcd().call("/v3/maintenance/alarm", alarm.dump(), 60s);
+
+    const Time deadline = now() + 120s;
+    while (co_await try_await(cluster.etcd().transact({.writes = {{"other", "new"}}})) &&
+           now() < deadline)
+      co_await sleep(100ms);
+    EXPECT_EQ(co_await cluster.get("other"), "new");
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
+    uint64_t smallest = UINT64_MAX;
+    for (const auto& [name, address] : cluster.members()) {
+      Gateway member(cluster.credentials(0), name, address);
+      const Json status = co_await member.call("/v3/maintenance/status", "{}", now() + 60s);
+      smallest = std::min(smallest, number_in(status, "dbSize"));
+    }
+    EXPECT_LT(smallest, 5'000'000);
+  });
+}
+
 // As `rsync --inplace` does: only the file that differs is written, and gets its old time back.
 TEST(Supervisor, DoesNotVoteWithFilesThatWerePutBackInPlace) {
   StoreCluster cluster(3);

@@ -192,6 +192,28 @@ TEST(Access, AllowsPlainFilesOnSharedStorage) {
     EXPECT_EQ(refusal(disk(scratch / "disk")), "");
     for (const char* name : {"link", "special", "missing"})
       EXPECT_NE(refusal(disk(scratch / name)), "") << name;
+
+    // A host must have shown that it can reach the file itself.
+    const std::string write = "write " + (scratch / "disk").string();
+    const std::string read = "read " + (scratch / "disk").string();
+    const auto by = [](Author author) { return Allowed(std::vector<std::string>(), author); };
+    proto::LibvirtDomain domain;
+    show_reach_of({write}, "honest", domain);
+    EXPECT_EQ(domain.ByteSizeLong(), 0);
+    EXPECT_EQ(why_forbidden(write, by({"honest"})), "");
+    for (const char* host : {"other", "", "../disk"})
+      EXPECT_THAT(why_forbidden(read, by({host, {0, 1}})), HasSubstr("its own host")) << host;
+    const Allowed reader = by({"other", {glance_at(scratch / "disk")}});
+    EXPECT_EQ(why_forbidden(read, reader), "");
+    EXPECT_NE(why_forbidden(write, reader), "");
+
+    // No mark can be made through a link, and the dry run learns of that.
+    std::filesystem::rename(scratch / ".gangway", scratch / "elsewhere");
+    std::filesystem::create_symlink("elsewhere", scratch / ".gangway");
+    show_reach_of({read, write}, "other", domain);
+    EXPECT_FALSE(exists(scratch / "elsewhere/other"));
+    EXPECT_THAT(domain.needs(), testing::ElementsAre("listed " + (scratch / "disk").string()));
+    EXPECT_THAT(domain.seen(), testing::ElementsAre(glance_at(scratch / "disk")));
   }).join();
 }
 

@@ -12,15 +12,35 @@
 
 #include "base/file.h"
 #include "guest/libvirt/connection.h"
+#include "guest/libvirt/definition/reach.h"
+#include "proto/ledger.pb.h"
 
 namespace gangway::guest::libvirt {
 
-using Allowed = std::vector<std::string>;  // guests.allow: paths, and elements
+// guests.allow: paths, and elements.
+struct Allowed : std::vector<std::string> {
+  using vector::vector;
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Allowed(std::vector<std::string> entries, std::optional<Author> by = {})
+      : vector(std::move(entries)), author(std::move(by)) {}
+
+  // Files on shared storage need no entry, if this host can reach them itself. Without an author,
+  // the question is what would be allowed to one that can.
+  std::optional<Author> author;
+};
 
 std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domain);
 
 // Completes "the host ...", or is empty if it allows the access.
 std::string why_forbidden(const std::string& access, const Allowed& allowed);
+
+// Whether other hosts may know what is at this path, since their domains could use it.
+bool is_open_to_domains(const Path& path, const Allowed& allowed);
+
+// For a domain's own host, with its accesses. Adds to `domain` what another host needs to allow
+// them.
+void show_reach_of(const std::set<std::string>& accesses, const std::string& host,
+                   proto::LibvirtDomain& domain);
 
 // The XML that libvirt may be given for this domain. It is written anew, so that libvirt's parser
 // finds only what was checked. Throws Error::kCorrupt if it is another's, or is not allowed.

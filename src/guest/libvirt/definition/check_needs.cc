@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "guest/libvirt/definition/needs.h"
+#include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -30,6 +31,26 @@ std::string storage_of(const Path& place, const std::set<Path>& mounts) {
   return place;
 }
 
+// Any host can have these needs asked. So the answer about a path that no domain could use must not
+// depend on what is there.
+std::string why_unmet(Needs& host, const std::string& need, const Allowed& allowed) {
+  std::istringstream words(need);
+  std::string kind, first, path;
+  words >> kind;
+  if (kind == "copy" || kind == "base" || kind == "storage") {
+    words >> first;
+  } else if (kind != "file") {
+    return host.why_unmet(need);
+  }
+  std::getline(words.ignore(), path, '\0');
+  if (is_open_to_domains(path, allowed)) return host.why_unmet(need);
+  if (kind != "storage") return why_forbidden("read " + path, allowed);
+  if (storage_identity(path) == first) return "";  // no stranger can guess that of a local disk
+  return is_local_storage(first)
+             ? fmt::format("cannot reach its disk: it has no {0}, or {0} is not shared", path)
+             : fmt::format("has no {} on the storage where its disk is", path);
+}
+
 }  // namespace
 
 std::vector<std::string> check_needs(Connection& connection, const std::vector<std::string>& needs,
@@ -45,7 +66,7 @@ std::vector<std::string> check_needs(Connection& connection, const std::vector<s
     const auto check_some = [answers = some, allowed](virConnectPtr to) {
       Needs host(to, allowed);
       auto found = answers;
-      for (auto& [index, text] : found) text = host.why_unmet(text);
+      for (auto& [index, text] : found) text = why_unmet(host, text, allowed);
       if (virConnectIsAlive(to) != 1) throw last_error();
       return found;
     };

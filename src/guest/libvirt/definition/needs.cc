@@ -150,7 +150,7 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "alone") word(words);
   if (Set{"storage", "state", "copy", "base", "volume", "content", "alone"}.contains(kind)) {
     word(words);
-  } else if (!Set{"file", "read", "write", "medium"}.contains(kind)) {
+  } else if (!Set{"file", "read", "write", "medium", "listed"}.contains(kind)) {
     return "";
   }
   const Path path = rest(words);
@@ -209,6 +209,7 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "model") return why_no_model(words);
   if (auto reason = foresee(need, neighbours_, allowed_)) return *reason;
+  if (kind == "listed") return why_forbidden("write " + rest(words), Allowed(allowed_, Author()));
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
   if (kind == "copy" || kind == "volume") {
     const std::string first = word(words);
@@ -314,7 +315,7 @@ std::string Needs::why_no_cpu(std::istream& words) {
 }
 
 std::string Needs::why_name_is_taken(const std::string& uuid, const std::string& name) {
-  const DomainHandle same = find_domain(connection_, uuid);
+  const DomainHandle same = uuid == "unknown" ? DomainHandle() : find_domain(connection_, uuid);
   const DomainHandle namesake(virDomainLookupByName(connection_, name.c_str()));
   if (same && virDomainGetName(same.get()) != name) return "has it under another name";
   if (!same) return namesake ? "has another domain of the same name" : "";

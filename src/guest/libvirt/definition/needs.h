@@ -5,7 +5,9 @@
 //   file PATH                            storage IDENTITY PATH
 //   copy BYTES PATH    a file of that size, whose content a move compares
 //   volume IDENTITY POOL/VOLUME          model ARCH MODEL    libvirt knows that model of a CPU
-//   name UUID NAME     no other domain has that name, and this one has no other
+//   name UUID NAME     no other domain has that name, and this one has no other. The UUID is
+//                      "unknown" if the host has no such domain (ledger/rules/aliases.h)
+//   listed PATH        guests.allow lets it write there, since its host cannot show that it can
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //   state IDENTITY PATH     as storage, for firmware variables and the state of a TPM
 //   base ORIGIN PATH        that backing file, or one with its time of change

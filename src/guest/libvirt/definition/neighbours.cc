@@ -109,6 +109,11 @@ void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi
   }
 }
 
+bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path) {
+  const std::optional<FileId> id = file_id(path);
+  return id && disks_of_others(connection, uuid).contains(*id);
+}
+
 void refuse_others_bases(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain,
                          const Allowed& allowed) {
   Neighbours neighbours(connection, uuid);

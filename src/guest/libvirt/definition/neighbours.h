@@ -42,6 +42,8 @@ class Neighbours {
 // For all that the domain names but its backing files.
 void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain);
 
+bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path);
+
 // For its backing files.
 void refuse_others_bases(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain,
                          const Allowed& allowed);

@@ -45,6 +45,7 @@ class Incoming final : public Arrival {
   std::shared_ptr<DestinationJob> take_job();
 
   const Path directory_;
+  const Allowed allowed_;
   const Hold hold_;
   std::mutex mutex_;  // for the next
   std::shared_ptr<DestinationJob> job_;

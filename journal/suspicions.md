@@ -22,3 +22,7 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
   still fail the rest. The events then name what was done, and the command is safe to repeat.
 - The other three were real: [a drain that never began](bugs/questions-about-lost-domains-stall-a-drain.md), [the web page](bugs/web-page-hides-trouble.md), and
   [a member with a DNS name](bugs/member-with-a-dns-name-is-called-safe.md).
+## The handover
+
+- **A guest's own slow disk lengthens the quiet stop and the pause, and nothing can cancel that.** That is so, and nothing outside QEMU can change it. QEMU stops the processors, and then waits for the guest's I/O
+  in the only thread that could start them again or answer its monitor. `virsh suspend` and `virsh migrate` wait alike. No data is at risk, the pause is reported whole, and guarantees.md lists it. This is by reading.

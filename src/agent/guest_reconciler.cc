@@ -292,9 +292,12 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
     if (record.uncommitted().awaits_resume()) {
       const InstanceId instance{record.instance()};
       arrival.emplace(guests_.directory_of(instance), guest, instance);
-      // apply_record() has just resumed it.
+      // apply_record() has just resumed it. The note matters only if this report is lost.
+      const auto note = [&]() -> Task<> {
+        co_return arrival->write(move::ArrivalNote::Stage::kStarted);
+      };
       if (arrival->stage() && arrival->stage() != move::ArrivalNote::Stage::kStarted)
-        arrival->write(move::ArrivalNote::Stage::kStarted);
+        co_await try_await(note());
       change.mutable_synced()->set_held_us(to_microseconds(arrival->held()));
     }
     co_await ledger_.ask(std::move(change));

@@ -134,7 +134,8 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
       .reads_all = parts_.verifier.doubt().has_value(),
       .prepared = prepared,
       .now = now(),
-      .skipped_hot = skip_hot};
+      .skipped_hot = skip_hot,
+      .preparing_since = preparer_.running_since()};
 }
 
 // A move never waits at one end with the turn of the other, so moves in opposite directions cannot

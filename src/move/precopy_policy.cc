@@ -1,6 +1,7 @@
 #include "move/precopy_policy.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace gangway::move {
@@ -39,6 +40,10 @@ constexpr double kAllowanceOfTimedRound = 1.4;
 constexpr double kMaxThrottle = 0.99;
 constexpr int kMaxRoundsAtStandstill = 6;
 
+// A pass that prepares the pause waits for the store and for disks. No throttle helps with that.
+constexpr Duration kMinStuckPass = 5s;
+constexpr double kChecksInStuckPass = 4;
+
 // For each late pause so far. It is random, since two pauses that have made each other late must
 // part.
 constexpr Duration kMaxBackOff = 1s;
@@ -47,8 +52,23 @@ constexpr Duration kMaxBackOff = 1s;
 
 bool PrecopyPolicy::should_check_ahead(size_t pages_sent, size_t pages_left,
                                        Duration elapsed) const {
-  const double check_seconds = to_seconds(kCheckStartTime) + memory_bytes_ / kCheckBytesPerSecond;
-  return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= check_seconds;
+  return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= check_seconds();
+}
+
+double PrecopyPolicy::check_seconds() const {
+  return to_seconds(kCheckStartTime) + memory_bytes_ / kCheckBytesPerSecond;
+}
+
+// The patience doubles each time, so that a move between hosts that are merely slow still ends.
+bool PrecopyPolicy::is_preparation_stuck(const Round& round) {
+  if (!round.preparing_since) return false;
+  if (stuck_pass_ == round.preparing_since) return true;
+  const double patience =
+      std::ldexp(to_seconds(kMinStuckPass) + kChecksInStuckPass * check_seconds(), stuck_passes_);
+  if (throttle_ == 0 || to_seconds(round.now - *round.preparing_since) < patience) return false;
+  stuck_pass_ = round.preparing_since;
+  ++stuck_passes_;
+  return true;
 }
 
 bool PrecopyPolicy::should_skip_hot_pages(size_t due, size_t hot) {
@@ -63,6 +83,11 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
   const Duration allowed = budget_.final_allowance();
   final_pages_time_ =
       from_seconds(to_seconds(round.took) * round.left / std::max(round.sent, kPagesInSmallOffer));
+  if (is_preparation_stuck(round)) {
+    throttle_ = 0;
+    fewest_left_ = SIZE_MAX;
+    return Step::kWait;
+  }
   // An empty round says nothing of the speed.
   if (round.sent < kPagesInSmallOffer && round.left > kPagesInSmallOffer) return Step::kSendAgain;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <random>
 
 #include "move/downtime_budget.h"
@@ -33,7 +34,8 @@ class PrecopyPolicy {
     bool reads_all = false;                  // so another quiet stop would not shorten that
     bool prepared = true;                    // both ends are ready for a switchover
     Time now{};
-    bool skipped_hot = false;  // so those are still among the pages left
+    bool skipped_hot = false;             // so those are still among the pages left
+    std::optional<Time> preparing_since;  // if a pass towards `prepared` is under way
   };
   enum class Step {
     kSendAgain,
@@ -53,6 +55,8 @@ class PrecopyPolicy {
   Duration final_pages_time() const { return final_pages_time_; }  // as last predicted
 
  private:
+  double check_seconds() const;
+  bool is_preparation_stuck(const Round& round);
   Step when_pages_fit(const Round& round);
   Step when_stalled(const Round& round);
 
@@ -68,6 +72,8 @@ class PrecopyPolicy {
   Duration waited_for_hosts_{};
   Duration rest_{};
   int cancellations_ = 0;
+  std::optional<Time> stuck_pass_;  // as Round::preparing_since
+  int stuck_passes_ = 0;
   Time back_off_until_{};
   bool has_quiesced_again_ = false;
   double throttle_ = 0;

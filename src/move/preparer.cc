@@ -31,6 +31,7 @@ void Preparer::quiesce_again() {
 
 void Preparer::start(Pass pass) {
   has_begun_ = running_ = true;
+  began_ = now();
   if (quiet_ == Quiet::kWanted) quiet_ = Quiet::kUnderWay;
   spawn("preparing a switchover", [this, pass]() -> Task<> {
     if (const auto error = co_await try_await(run_pass(pass))) {

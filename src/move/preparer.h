@@ -31,6 +31,9 @@ class Preparer {
   // may the guest be paused.
   bool is_ready(Time round_began) const { return !running_ && round_began < ready_until_; }
   bool is_running() const { return running_; }
+  std::optional<Time> running_since() const {
+    return running_ ? std::optional(began_) : std::nullopt;
+  }
   Task<> wait_for_pass(Time deadline);
   // Its user must wait for this, and close the connection first if it is in a hurry.
   Task<> finish();
@@ -59,6 +62,7 @@ class Preparer {
   bool has_checked_ = false;  // the first check also finds what was written before the move
   bool running_ = false;
   int slow_handovers_ = 0;
+  Time began_{};  // the latest pass
   Time ready_until_{};
   CondVar changed_;
 };

@@ -22,6 +22,7 @@ constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // leader and the timeout of a silent lane. A move is redirected because its destination is slow.
 constexpr Duration kAbortPatience = 20s;
 constexpr Duration kRedirectPatience = 1min;
+constexpr Duration kBetweenResumes = 1s;
 
 }  // namespace
 
@@ -97,10 +98,20 @@ Task<> SourceMove::await_decision() {
   if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
     departing.note_may_be_paused();
   if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
-  if (redirect_) co_await try_await(open_successor());  // the ledger may refuse a leader's order
-  if (!handover_.has_sent_root() && !redirect_) co_await let_pages_arrive(kAbortPatience);
-  // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
-  decision_ = co_await ledger_.await_outcome(handover_);
+  const auto ask = [&]() -> Task<> {
+    if (redirect_) co_await try_await(open_successor());  // the ledger may refuse a leader's order
+    if (!handover_.has_sent_root() && !redirect_) co_await let_pages_arrive(kAbortPatience);
+    // The connection stays open meanwhile, or the destination might abort first, for a wrong
+    // reason.
+    decision_ = co_await ledger_.await_outcome(handover_);
+  };
+  // The resume has failed if libvirtd was down, and that may be back long before the store.
+  const auto resume_again = [&]() -> Task<Duration> {
+    if (handover_.local_decision() == RunDecision::kRun && departing.is_paused())
+      co_await departing.resume();
+    co_return kBetweenResumes;
+  };
+  co_await with_periodic(ask(), resume_again);
   if (decision_ == RunDecision::kRun) co_await departing.resume();
 }
 

@@ -173,6 +173,23 @@ def test_a_domain_that_a_restarted_daemon_cannot_resume_goes_back(lab):
     assert list(fleet.copies("db").values()) == [RUNNING]
 
 
+def test_a_pause_before_the_root_ends_without_the_store_though_libvirtd_restarts_in_it(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set("web", "stopping", None)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: breakpoints.caught_on("web", "stopping"))
+    lab.command("strike", "pause", "store-quorum")
+    lab.command("strike", "kill-libvirtd", SOURCE)
+    breakpoints.release("web", "stopping", None)
+    wait_for(lambda: "resuming: " in fleet.log(SOURCE))  # in vain
+    lab.command("undo", "kill-libvirtd")
+    wait_for(lambda: resumes_on(lab, "web", SOURCE))
+    lab.command("undo", "pause")
+    assert drain.wait(300) == 0
+
+
 def test_a_refused_domain_goes_back_though_its_daemon_dies_as_it_is_ended(lab):
     fleet = Fleet(lab)
     gate = lab.folder / "gate"

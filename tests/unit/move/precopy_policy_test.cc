@@ -50,6 +50,26 @@ TEST(PrecopyPolicy, ALimitThatWasRaisedForAFullReadIsNotSpentOnHotPages) {
   EXPECT_EQ(policy.after_round(round), Step::kSwitchOver);
 }
 
+TEST(PrecopyPolicy, ThrottlesNoGuestForAPauseThatCannotBePrepared) {
+  PrecopyPolicy policy = make_policy();
+  PrecopyPolicy::Round round{
+      .sent = 5000, .took = 1s, .left = 5000, .written_per_second = 1e4, .prepared = false};
+  const auto seconds_throttled = [&] {
+    round.preparing_since = round.now;
+    int seconds = 0;
+    for (int i = 0; i < 600; ++i, round.now += 1s) {
+      // A throttle is enough to make the rounds short.
+      round.took = policy.throttle() > 0 ? 10ms : 1s;
+      EXPECT_NE(policy.after_round(round), Step::kGiveUp);
+      seconds += policy.throttle() > 0;
+    }
+    return seconds;
+  };
+  const int first = seconds_throttled();
+  EXPECT_THAT(first, testing::AllOf(testing::Gt(0), testing::Lt(30)));
+  EXPECT_THAT(seconds_throttled(), testing::AllOf(testing::Gt(first), testing::Lt(60)));
+}
+
 TEST(PrecopyPolicy, RestsBetweenShortRoundsThatAreSlowAndPausesInTheEnd) {
   PrecopyPolicy policy = make_policy();
   const PrecopyPolicy::Round slow{

@@ -9,6 +9,7 @@ import json
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import libvirt
 import pytest
@@ -149,3 +150,42 @@ def test_a_move_with_no_fault_does_not_make_libvirt_wait_for_the_locks(lab):
     fleet.drain("r01")
     assert "unable to lock" not in lab.layout.host(SOURCE).libvirtd_log.read_text().lower()
     assert [volume.stat().st_mode & 0o7777 for volume in volumes] == [0o4600] * 2
+
+
+@pytest.mark.parametrize("setting", ["remember_owner = 0", "remember_owner = 1"])
+def test_the_sources_copy_dies_while_no_daemon_holds_a_lock(lab, setting):
+    fleet = fleet_with_owners(lab)
+    conf = lab.layout.host(SOURCE).libvirt / "etc/qemu.conf"
+    conf.write_text(conf.read_text().replace("remember_owner = 1", setting))
+    restart_libvirtd(lab, fleet, SOURCE)
+
+    def answers():
+        with contextlib.suppress(libvirt.libvirtError):
+            return fleet.connection(SOURCE)
+
+    wait_for(answers)
+    guest = Guest(lab, fleet, "web")
+    mounts = Path(f"/proc/{libvirtd_of(lab, SOURCE)}/mountinfo")
+    resumed = Breakpoints(lab.layout)
+    resumed.set("web", "resumed", None)
+
+    # The first attempt is aborted after the save, and the guest runs on at its source.
+    with guest.held("paused") as drain:
+        arriving, there = guest.qemu(at_source=False)
+        os.kill(arriving, signal.SIGSTOP)
+    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")))
+    processes.kill([arriving])
+
+    wait_for(lambda: resumed.caught_on("web", "resumed"))
+    for host in SOURCE, guest.qemu(at_source=False)[1]:
+        lab.command("strike", "kill", host)
+    processes.kill([guest.qemu(at_source=True)[0]])
+    wait_for(lambda: fleet.copy(SOURCE, "web").state == "shut off")
+    resumed.release("web", "resumed", None)
+    guest.assert_kept_its_disk()
+
+    lab.command("undo", "kill")
+    drain.wait(300)
+    wait_for(lambda: SOURCE not in fleet.copies("web"), 300)
+    wait_for(lambda: str(guest.disk) not in mounts.read_text())
+    guest.assert_kept_its_disk()

@@ -190,6 +190,16 @@ bool Owners::has_files() const {
   return std::filesystem::exists(list_) && std::filesystem::file_size(list_) > 0;
 }
 
+std::vector<Path> Owners::paths() const {
+  std::vector<Path> paths;
+  std::ifstream lines(list_);
+  for (std::string skipped, path;
+       lines >> skipped >> skipped >> skipped >> skipped >> std::quoted(path);) {
+    paths.emplace_back(path);
+  }
+  return paths;
+}
+
 void Owners::lock(Duration how_long) { hold(kLockedByte, how_long, /*gives_way=*/false); }
 void Owners::lock_until_asked(Duration at_most) { hold(kLockedByte, at_most, /*gives_way=*/true); }
 void Owners::let_libvirt_in() { hold(kAskingByte, 1min, /*gives_way=*/false); }

@@ -5,7 +5,8 @@
 // and NFS checks the owner at each write, so the other copy's writes would then fail.
 //
 // The arriving copy gets labels with which libvirt leaves those files alone. The source's copy runs
-// already, and cannot get them. So its libvirt is locked out while that copy is spare.
+// already, and cannot get them. So its libvirt is locked out while that copy is spare. The
+// lock is for where the mounts of shield.h cannot be made.
 #pragma once
 
 #include <mutex>
@@ -40,6 +41,7 @@ class Owners {
   static std::string note_at_source(const std::string& uri, const std::string& uuid,
                                     const Path& directory);
   bool has_files() const;
+  std::vector<Path> paths() const;
 
   // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
   // It puts back any that has changed. It waits only briefly for storage that does not answer.

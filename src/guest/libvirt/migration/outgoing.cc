@@ -261,10 +261,12 @@ void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_runni
   const std::lock_guard lock(mutex_);
   if (attempt_ != saved) throw Error(Error::kFailed, "the domain's migration has been cancelled");
   latch_.close(was_running, &saved->job());
+  shield_.raise();
 }
 
 void Outgoing::cancel() {
   const std::lock_guard lock(mutex_);
+  shield_.lower();
   if (hold_.exists()) latch_.open(attempt_ ? &attempt_->job() : nullptr);
   if (!attempt_) return;
   const bool stays_paused = attempt_->cancel();

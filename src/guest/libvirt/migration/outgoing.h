@@ -5,6 +5,7 @@
 #include "guest/libvirt/migration/attempt.h"
 #include "guest/libvirt/migration/same_disks.h"
 #include "guest/libvirt/migration/throttle.h"
+#include "guest/libvirt/shield.h"
 #include "guest/migration.h"
 #include "guest/process/process_memory.h"
 
@@ -44,6 +45,8 @@ class Outgoing final : public Departure {
   // moment, unless the domain of that name has one.
   std::string why_libvirt_refuses(const std::string& name);
 
+  void lower_shield() const { shield_.lower(); }  // it is raised by a save, until cancel() or this
+
   // Whether this instance has ever begun to leave, under any daemon. Any later hold is a source's.
   bool has_begun() const;
 
@@ -64,6 +67,7 @@ class Outgoing final : public Departure {
   const Hold hold_;
   const Latch latch_{uri_, uuid_, memory_.process()};
   const OwnImages images_;
+  const Shield shield_{directory_};
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   std::string offered_xml_;

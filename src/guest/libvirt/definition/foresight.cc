@@ -54,11 +54,9 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
                    proto::LibvirtDomain& domain) {
   std::set<std::string> needs;
   for (const pugi::xml_node xml : {offered, definition}) {
-    for (const std::string& use : uses_of(connection, xml)) {
-      // No domain writes what it only reads, so many can have one such need.
-      const std::string mark = use.starts_with("write ") ? mark_of(domain.uuid()) : "-";
-      needs.insert(fmt::format("alone {} {}", mark, use));
-    }
+    // Even its backing file may be the disk of its own older definition there.
+    for (const std::string& use : uses_of(connection, xml))
+      needs.insert(fmt::format("alone {} {}", mark_of(domain.uuid()), use));
     for (const Path& path : system_media_of(connection, xml))
       needs.insert("medium " + path.string());
   }

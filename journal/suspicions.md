@@ -8,7 +8,7 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
   Without that file the record is still BOOTING, and the next daemon attaches again.
 - **A failed restart undefines a definition that its host had before.** A restart boots a transient domain, and touches definitions only once that has started
   (`test_failed_restarts_touch_no_definition_and_wait_for_a_newer_one`).
-- **A renamed domain keeps two records, and is restarted twice.** Its host gives up the record whose instance it no longer has (`test_a_renamed_domain_has_one_record`).
+- **A renamed domain keeps two records, and is restarted twice.** Its host gives up the record whose instance it no longer has (`test_a_renamed_domain_loses_its_old_record_although_it_has_been_taken_up_again`).
 - **With `restart_domains = false`, a destination that loses power before it has defined a domain gives up its record, and the source has undefined it.** The source keeps its definition until
   the arrival is reported, which follows the definition. A record that is given up before that takes back the source's leftover (`TheSourceKeepsItsCopyAndItsDefinitionUntilThen`).
 - **`vm delete` of over 30 guests fails after it has deleted some.** It checks every name first. `image prune` [did not](bugs/refused-prune-has-pruned-some-images.md).
@@ -26,3 +26,19 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 
 - **A guest's own slow disk lengthens the quiet stop and the pause, and nothing can cancel that.** That is so, and nothing outside QEMU can change it. QEMU stops the processors, and then waits for the guest's I/O
   in the only thread that could start them again or answer its monitor. `virsh suspend` and `virsh migrate` wait alike. No data is at risk, the pause is reported whole, and guarantees.md lists it. This is by reading.
+## Moves of domains
+
+- **A deleted ISO freezes a domain's saved definition, or keeps it from being taken up.** A volume that cannot be looked up is an obstacle, and the XML is published all the same, as for [a stopped pool](bugs/stopped-pool-freezes-the-saved-definition.md).
+  A path that has gone while QEMU has it open is [refused](bugs/replaced-image-is-swapped-in.md).
+- **A disk on `localhost`, or of vhost-user, is swapped for the destination's.** Both are obstacles (`Description.NamesADiskThatItsOwnHostServes`).
+- **The source's cached writes of a `cache=unsafe` disk later overwrite the guest's, and a `shareable` disk is cached on two hosts.** [Both are refused](bugs/cache-unsafe-loses-writes-in-a-move.md), so neither is moved.
+- **A domain that an I/O error has paused arrives as if its user had suspended it.** It loses no write: the failed request is in the device state, and is repeated when the guest resumes. But `virsh domblkerror` is empty at the destination.
+- **A snapshot that is made in a move is left behind.** The source looks for an obstacle before it sends the root (`test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed`).
+- **A full SPICE channel, or a `unix` channel that is connected at the destination, is "repaired" and hangs.** Nothing is repaired after the load any more. A page that loading changes aborts the move, whatever has changed it,
+  and the source's search for a waiting buffer covers every kind of channel but `unix`. Neither kind was run.
+- **A DIMM that is exchanged for a shared one is still taken for anonymous, and the background hasher takes pages in swap for zeros.** Each sweep asks the kernel afresh what is private and anonymous, and the hasher has no rule of its own
+  ([one](bugs/exchanged-dimm-arrives-as-zeros.md), [the other](bugs/swapped-out-pages-arrive-as-zeros.md)).
+- **A tenant at both ends of a channel can cause a "broken promise" on purpose.** The source's check [leaves out what tracking reports](bugs/harmless-write-is-a-broken-promise.md), and a channel's writes are tracked.
+- **The check after the handover is left out after a full read, so a device's write to the paused guest goes unseen.** It is made after every pause.
+- **Another process writes to shared memory at the destination.** Such memory is read in full before the load, and again after it if the process has a second way in. A later write would reach the running guest just as well, with no move.
+  The same holds for a bit that flips after its check. [guarantees.md](../docs/guarantees.md#1-byte-for-byte) names both.

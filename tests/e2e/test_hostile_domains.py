@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import socket
 import struct
@@ -27,6 +28,7 @@ PRECIOUS = "/var/lib/libvirt/images/neighbour.img"  # on the victim's own disk
 ROOM = f"<description>{'x' * 400}</description>"  # for a lie of the same length
 QEMU = "xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'"
 BEGIN = 302  # the procedure of libvirt's RPC that returns the XML for a migration
+CALL_WITH_FDS = struct.pack(">I", 4)  # a type of its messages
 
 
 def attacks(folder):
@@ -91,6 +93,12 @@ class LyingLibvirt:
                 length, _, _, procedure = struct.unpack(">4I", head)
                 body = source.recv(length - 16, socket.MSG_WAITALL)
                 sink.sendall(head + (self._lie(body) if procedure == BEGIN else body))
+                # Each descriptor that a call passes follows it, with one byte.
+                passed = struct.unpack_from(">I", body, 12)[0] if body[:4] == CALL_WITH_FDS else 0
+                for _ in range(passed):
+                    byte, descriptors, *_ = socket.recv_fds(source, 1, 1)
+                    socket.send_fds(sink, [byte], descriptors)
+                    os.close(*descriptors)
             sink.shutdown(socket.SHUT_RDWR)
 
 
@@ -118,7 +126,6 @@ def forge_saved_definition(lab, name, forged, domain_name=None):
     ledger.call("ChangeGuest", "GuestReply", guest=name, take_up=take_up)
 
 
-@pytest.mark.long
 @contextlib.contextmanager
 def after_the_plan(lab, *names):
     """Starts a drain, and holds those moves. Only their destination can refuse what changes now."""
@@ -128,6 +135,7 @@ def after_the_plan(lab, *names):
     (lab.folder / "open").touch()
 
 
+@pytest.mark.long
 def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
     cases = attacks(lab.layout.guests)
 

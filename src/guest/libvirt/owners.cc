@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <fstream>
 #include <iomanip>
 #include <sstream>
 #include <thread>

@@ -10,9 +10,9 @@ from pathlib import Path
 import libvirt
 import pytest
 from gangway_lab.breakpoints import Breakpoints
-from harness import BIN, needs_root, wait_for
+from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, patient_fleet
-from test_domain_definitions import events
+from test_domain_definitions import events, publish, qcow2
 from virt import incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -28,11 +28,6 @@ def drain_held(lab, name, moment):
         yield drain
     finally:
         breakpoints.release(name, moment, None)
-
-
-def plan_of(lab):
-    command = [BIN / "gangway", "--config", lab.layout.client_config, "drain", "r01", "--dry-run"]
-    return subprocess.run(command, capture_output=True, text=True).stdout
 
 
 def replace(path):
@@ -117,14 +112,14 @@ def test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed(lab
     assert not list(lab.layout.guests.glob(".gangway-*"))
     lab.gangway("uncordon", "r01")
 
-    # A snapshot that changes no disk of the running domain would be left behind.
-    domain = fleet.start(SOURCE, "db")
+    # libvirt itself refuses a domain that has got a snapshot, but would leave this behind.
+    domain = fleet.start(SOURCE, "db", devices=qcow2(lab, "db.qcow2"))
     wait_for(lambda: "db" in fleet.running())
     with incoming_qemus_held(lab) as is_held:
         drain = lab.start_drain("r01")
         wait_for(is_held, 120)
-        memory = f"<memory snapshot='external' file='{lab.layout.guests}/db.memory'/>"
-        domain.snapshotCreateXML(f"<domainsnapshot>{memory}</domainsnapshot>")
-        wait_for(lambda: "snapshots" in plan_of(lab), 120)
+        too_long = f"<description>{os.urandom(32 << 10).hex()}</description>"
+        checkpoint = f"<domaincheckpoint>{too_long}</domaincheckpoint>"
+        publish(lab, SOURCE, domain, lambda: domain.checkpointCreateXML(checkpoint))
     assert drain.wait(300) == 3
-    assert fleet.running()["db"] == SOURCE and domain.snapshotNum() == 1
+    assert fleet.running()["db"] == SOURCE and domain.listAllCheckpoints()

@@ -45,3 +45,16 @@ now loses that mark. A mark on the whole log would have needed a second kind of 
 | deduplicate them | an image is frames at fixed places in one log; this would be a second kind of move |
 
 So promise 5 does not hold for these copies. The guarantees say so, and the figure bounds by how much.
+
+## What promise 5 did not cover
+
+| limit | what became of it |
+|---|---|
+| pages in flight when a failure broke their move | The promise allows a resend after a failure. No host may be left that knows whether they arrived, so they are reported apart, as `lost_in_flight` |
+| a slow link | A link that carries no page for 60 s counts as failed. Some such limit must exist: a slow link and a dead one look the same for any finite time |
+| a cancelled drain | [Fixed](bugs/cancelled-drain-drops-pages-after-6-seconds.md) |
+| pages that could not be decoded | That takes a failure, or a chance collision. A checksum that is shorter than its block has collisions, so only sending no deltas would end them. [No guest can force one](bugs/failed-delta-is-in-no-count.md) |
+| a count that is too low after several failures | If all three hosts that knew of a crossing have lost their records, nobody knows of it. The rack is named in `uncounted_racks` |
+| a count that is too low past 50 GiB from one source | It bounds what a hostile source can make a host hold. It matters only if a whole rack has lost that much, and the rack is then named. It is unchanged |
+| small RAM blocks | [Counted, and still cross](bugs/small-ram-blocks-cross-with-each-domain.md) |
+| off-rack replicas | [Counted, and still cross](bugs/off-rack-replica-sends-pages-that-the-rack-has.md) |

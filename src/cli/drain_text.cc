@@ -275,6 +275,13 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("  the count of resends may be too low for {}\n",
                         fmt::join(drain.uncounted_racks(), ", "));
   }
+  const auto also = [&](uint64_t pages, std::string_view how) {
+    if (pages > 0) text += fmt::format("  {} {}\n", counted(pages, "page"), how);
+  };
+  also(drain.pages().lost_in_flight(), "lost in flight, in moves that broke");
+  also(drain.pages().lacked_bases(), "pulled again, for want of a base or an earlier version");
+  also(drain.pages().with_device_state(),
+       "of firmware and other small RAM blocks went with device states, and were not shared");
   if (drain.pages_off_rack() > 0) {
     text += fmt::format("  {} also crossed, in image replicas that had to leave their rack\n",
                         counted(drain.pages_off_rack(), "page"));

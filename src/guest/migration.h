@@ -53,6 +53,8 @@ class Departure {
   // Whether that state has data that waits in a channel, and that loading would write away. It does
   // not block.
   virtual bool has_full_channel() const { return false; }
+  // How many pages of memory that state contains, not counting zeros. It does not block.
+  virtual size_t pages_in_device_state() const { return 0; }
   // Undoes get_ready() and all that followed, and makes those calls throw if they are under way.
   // The guest may run again at once, and does after Vmm::resume(). The move may then try again.
   virtual void cancel() {}

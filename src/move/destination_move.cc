@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/lists.h"
 #include "move/loading.h"
 #include "move/phase.h"
 #include "page/compression.h"
@@ -18,6 +19,17 @@ using transfer::move_of;
 constexpr Duration kLivenessInterval = 100ms;
 constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
 
+// For a move that has ended. Its source may have frozen, while other moves wait for the pages that
+// were claimed for it. But the pages of a move that was only cancelled are worth waiting for.
+Task<> end_patience(rack::Member& member, net::ConnectionPtr source, std::string gang,
+                    uint64_t move) {
+  co_await sleep(member.network().failure_timeout());
+  if (!source->is_open()) co_return;
+  ledger::Permissions::Access access;
+  co_await try_await(member.permissions().get_new(gang), access);
+  source->set_patient(access && has(access->cancelled_moves(), move));
+}
+
 }  // namespace
 
 DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession> session,
@@ -27,6 +39,7 @@ DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession
     : host_(host),
       guest_(std::move(local_guest)),
       source_(std::move(source)),
+      gang_(move.gang()),
       directory_(std::move(directory)),
 
       verifier_(*guest_, ordered_doubt(session->gang(), move)),
@@ -59,6 +72,7 @@ void DestinationMove::route(net::Router& router) {
 proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
   source_->expect_congestion();
+  source_->set_patient(true);  // the coordinator aborts the move of a source that has frozen
   populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
                                    first_chunk(local_guest->instance(), *local_guest));
@@ -89,6 +103,7 @@ Task<ledger::RunDecision> DestinationMove::take_over() {
   if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
   if (decision == ledger::RunDecision::kEnd) note_.remove();
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
+  spawn("ending a move's stream", end_patience(host_.member, source_, gang_, handover_.move()));
   advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
   changed_.notify();

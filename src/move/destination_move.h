@@ -57,6 +57,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   ledger::FencedLedgerClient& ledger_ = host_.ledger;
   const std::shared_ptr<guest::LocalGuest> guest_;
   const net::ConnectionPtr source_;
+  const std::string gang_;
   const Path directory_;
   guest::MemoryVerifier verifier_;
   GuestSink sink_;

@@ -220,6 +220,7 @@ void Precopy::tell_progress(size_t pages_left, bool bulk_done) const {
 
 void Precopy::set_urgency(AskGrant::Urgency urgency) {
   parts_.pacer.set_urgency(urgency);
+  pages_.set_can_wait(urgency == AskGrant::BULK);
   // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
   pages_.set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }

@@ -22,6 +22,8 @@ constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // leader and the timeout of a silent lane. A move is redirected because its destination is slow.
 constexpr Duration kAbortPatience = 20s;
 constexpr Duration kRedirectPatience = 1min;
+// And for this much longer while TCP is retransmitting, as the destination does.
+constexpr Duration kRetransmissionPatience = 45s;
 constexpr Duration kBetweenResumes = 1s;
 
 }  // namespace
@@ -322,7 +324,15 @@ bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
 Task<bool> SourceMove::let_pages_arrive(Duration patience) {
   if (!pages_) co_return true;
   pacer_->set_urgency(AskGrant::CATCHING_UP);  // other moves may be waiting for those pages
-  co_return co_await pages_->stop_sending(patience, [this] { return pacer_->granted_at(); });
+  proto::MoveProgress progress;
+  progress.set_id(order_.id());
+  progress.set_is_winding_down(true);
+  host_.member.tell_progress(progress);
+  const auto sent_at = [this] {
+    const Duration more = connection_->has_unacknowledged() ? kRetransmissionPatience : 0s;
+    return std::min(now(), pacer_->granted_at() + more);
+  };
+  co_return co_await pages_->stop_sending(patience, sent_at);
 }
 
 // If the successor is not opened, this move is aborted as any other.

@@ -111,6 +111,7 @@ Task<net::WithPayload<proto::Finalize>> Switchover::make_finalize() {
   net::WithPayload<proto::Finalize> final_message{.payload = packed_state_};
   final_message.body.set_root(std::string(as_text(root.bytes)));
   final_message.body.set_device_state_bytes(device_state_.size());
+  pages_.counts().set_with_device_state(guest_.vmm().departure().pages_in_device_state());
   stats_.set_root_sent_us(elapsed_us());
   co_return final_message;
 }

@@ -67,6 +67,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // For a peer whose bulk data may have to wait for TCP's timer on a crowded link. While its kernel
   // acknowledges our pings, it may be silent for as long as a lane may.
   void expect_congestion() { expects_congestion_ = true; }
+  // The same, for much longer: TCP's timer doubles with each loss. It is for as long as somebody
+  // else would tell of a peer whose daemon has frozen, which looks the same from here.
+  void set_patient(bool is_patient) { is_patient_ = is_patient; }
   bool is_open() const { return !close_reason_; }
   // Whether it was closed from the other end. A peer that loses power only falls silent.
   bool has_peer_hung_up() const { return has_peer_hung_up_; }
@@ -79,9 +82,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   double idle_share_of_cap() const { return is_paced() ? writer_.pacer()->idle_share() : 1; }
   size_t backlog() const { return writer_.backlog(); }  // bytes waiting to be sent
   TcpInfo tcp_info() const;                             // while it is open
-  // These three include the lanes.
-  Duration queue_delay() const;  // for how long the oldest unsent message has waited
-  uint64_t wire_bytes() const;   // sent, if it is paced
+  // These four include the lanes.
+  Duration queue_delay() const;     // for how long the oldest unsent message has waited
+  uint64_t wire_bytes() const;      // sent, if it is paced
+  bool has_unacknowledged() const;  // bytes that TCP is still trying to deliver, if it is paced
   uint64_t traffic() const { return traffic_; }  // bytes of messages, both ways
 
   // Called at the peer's first message, and then each time that its messages and our replies may
@@ -126,6 +130,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   CondVar closed_;
   bool has_peer_hung_up_ = false;
   bool expects_congestion_ = false;
+  bool is_patient_ = false;
 
   std::vector<std::shared_ptr<Connection>> lanes_;
   std::weak_ptr<Connection> first_;  // if this is a lane

@@ -6,15 +6,24 @@
 
 namespace gangway::page {
 
-BlockSignature signature_of(Bytes page) {
+BlockHasher::BlockHasher(uint64_t gang_secret) {
+  for (uint64_t i = 0; i < key_.size(); ++i)
+    key_[i] = XXH3_64bits_withSeed(&i, sizeof i, gang_secret);
+}
+
+BlockSignature BlockHasher::signature_of(Bytes page) const {
   BlockSignature signature;
   for (size_t i = 0; i < signature.size(); ++i) {
-    signature[i] = XXH3_64bits(&page[i * kDeltaBlock], kDeltaBlock);
+    uint64_t sum = key_.back();
+    for (size_t word = 0; word + 1 < key_.size(); ++word) {
+      sum += key_[word] * load<uint32_t>(&page[i * kDeltaBlock + word * sizeof(uint32_t)]);
+    }
+    signature[i] = sum >> 32;
   }
   return signature;
 }
 
-BlockMask blocks_that_differ(Bytes page, const BlockSignature& old) {
+BlockMask BlockHasher::blocks_that_differ(Bytes page, const BlockSignature& old) const {
   const BlockSignature current = signature_of(page);
   BlockMask blocks = 0;
   for (size_t i = 0; i < old.size(); ++i) blocks |= (current[i] != old[i]) << i;

@@ -16,8 +16,19 @@ using BlockSignature = std::array<uint32_t, kPageSize / kDeltaBlock>;  // a chec
 using BlockMask = uint16_t;
 constexpr BlockMask kAllBlocks = 0xffff;
 
-BlockSignature signature_of(Bytes page);
-BlockMask blocks_that_differ(Bytes page, const BlockSignature& old);
+// Makes the checksums, with a key that no guest knows. Two blocks that differ then have one chance
+// in 2^32 of the same checksum, however they were chosen (multilinear hashing). Otherwise a guest
+// could make its deltas fail, and each such page would cross again.
+class BlockHasher {
+ public:
+  explicit BlockHasher(uint64_t gang_secret);
+  BlockSignature signature_of(Bytes page) const;
+  BlockMask blocks_that_differ(Bytes page, const BlockSignature& old) const;
+
+ private:
+  std::array<uint64_t, kDeltaBlock / sizeof(uint32_t) + 1> key_;  // for each word, and one to add
+};
+
 size_t size_of(BlockMask blocks);
 
 void append_blocks(Bytes page, BlockMask blocks, std::string& to);

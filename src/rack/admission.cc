@@ -148,6 +148,7 @@ void Admission::note_progress(const proto::MoveProgress& progress, std::string_v
   const auto move = running_.find(progress.id());
   if (move == running_.end() || move->second.order.source() != source) return;
   proto::MoveProgress& known = move->second.progress;
+  if (progress.is_winding_down()) return known.set_is_winding_down(true);
   known.set_share_left(progress.share_left() >= 0 ? std::min(progress.share_left(), 1.0F) : 0);
   known.set_uplink_wait_seconds(std::max(0.0F, progress.uplink_wait_seconds()));
   known.set_bulk_done(known.bulk_done() || progress.bulk_done());

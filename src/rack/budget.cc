@@ -54,17 +54,15 @@ uint64_t Budget::largest_grant() const {
 }
 
 Budget::AskId Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
-                          double priority) {
+                          double priority, const std::string& rack) {
   priority = priority >= 0 ? std::min(priority, 1.0) : 0;  // it may have come from another rack
-  const double queue = kHeadStartPerQueueLength * waiting_bytes_ / std::max(rate_, 1.0);
+  const double queue = kHeadStartPerQueueLength * queue_.waiting_bytes() / std::max(rate_, 1.0);
   const double bulk = to_seconds(kMaxBulkHeadStart);
   const double extra = std::clamp(queue - bulk, 0.0, to_seconds(kWindow));
   const Duration ahead = urgency == proto::AskGrant::BULK
                              ? from_seconds(priority * (bulk + extra))
                              : head_start(urgency) + from_seconds(extra);
-  bytes = std::min(bytes, largest_grant());
-  waiting_bytes_ += bytes;
-  waiting_.emplace(now - ahead, Grant{++last_id_, bytes});
+  queue_.add({++last_id_, std::min(bytes, largest_grant()), urgency, rack}, now - ahead);
   return last_id_;
 }
 
@@ -76,12 +74,10 @@ double Budget::idle_share(Time now) {
 std::vector<Budget::Grant> Budget::grant(Time now) {
   advance(now);
   std::vector<Grant> grants;
-  while (!waiting_.empty() && tokens_ >= 0) {
-    Grant next = waiting_.begin()->second;
-    next.bytes = std::min(next.bytes, largest_grant());
+  while (const AskQueue::Ask* ask = tokens_ >= 0 ? queue_.next(rate_) : nullptr) {
+    const Grant next{ask->id, std::min(ask->bytes, largest_grant())};
     if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
-    waiting_bytes_ -= waiting_.begin()->second.bytes;
-    waiting_.erase(waiting_.begin());
+    queue_.take(*ask, next.bytes, rate_);
     tokens_ -= next.bytes;
     outstanding_ += next.bytes;
     total_ += next.bytes;
@@ -91,19 +87,21 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
 }
 
 Time Budget::next_chance(Time now) const {
-  if (waiting_.empty() || rate_ == 0) return Time::max();
-  if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / rate_) + 1us);
+  if (rate_ == 0 || queue_.next(rate_) == nullptr) return Time::max();
+  if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / refill_rate()) + 1us);
   return spent_.empty() ? Time::max() : spent_.front().first;
 }
 
-void Budget::release(uint64_t bytes, Time now) {
+void Budget::release(uint64_t bytes, Time now, const std::string& rack) {
   bytes = std::min(bytes, outstanding_);
+  queue_.note_release(rack, bytes);
   outstanding_ -= bytes;
   spend(bytes, now);
 }
 
-void Budget::charge(uint64_t bytes, Time now) {
+void Budget::charge(uint64_t bytes, Time now, const std::string& rack) {
   advance(now);
+  queue_.note_charge(rack, bytes);
   tokens_ = std::max(tokens_ - bytes, -rate_ * to_seconds(kWindow));
   total_ += bytes;
   spend(bytes, now);
@@ -117,13 +115,21 @@ void Budget::spend(uint64_t bytes, Time now) {
   spent_bytes_ += bytes;
 }
 
+// If other racks hold much of the second's budget, the rest must be spread over the second.
+// Otherwise it would be spent in a burst, and a paused guest would wait for the next.
+double Budget::refill_rate() const {
+  const double held = queue_.held_by_other_racks();
+  return held > rate_ / 10 ? std::max(rate_ - held, rate_ / 4) : rate_;
+}
+
 void Budget::advance(Time now) {
   const double seconds = to_seconds(now - refilled_);
   const double lost = tokens_ + rate_ * (seconds - to_seconds(kBurst));
-  const double idle = waiting_.empty() && lost > 0 ? std::min(seconds, lost / rate_) : 0;
+  const double idle = queue_.waiting_bytes() == 0 && lost > 0 ? std::min(seconds, lost / rate_) : 0;
   const auto weight = [](double age) { return std::exp(-age / to_seconds(kIdleAveragedOver)); };
   idle_share_ = idle_share_ * weight(seconds) + 1 - weight(idle);
-  tokens_ = std::min(tokens_ + rate_ * seconds, rate_ * to_seconds(kBurst));
+  tokens_ = std::min(tokens_ + refill_rate() * seconds, rate_ * to_seconds(kBurst));
+  queue_.advance(now - refilled_);
   refilled_ = now;
   for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
     spent_bytes_ -= spent_.front().second;

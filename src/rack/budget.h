@@ -1,11 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <vector>
 
 #include "base/units.h"
-#include "proto/rack.pb.h"
+#include "rack/ask_queue.h"
 
 namespace gangway::rack {
 
@@ -15,7 +14,7 @@ namespace gangway::rack {
 // A granted byte counts against the cap from its grant until one second after it is known to have
 // been delivered. So no second holds more than the cap, no matter when the byte really crossed. A
 // token bucket spreads the grants evenly, so that a paused guest never finds the whole second's
-// budget spent.
+// budget spent. A `rack` is as in AskQueue, which decides whose turn it is.
 class Budget {
  public:
   using AskId = uint64_t;
@@ -28,7 +27,8 @@ class Budget {
   void set_cap(uint64_t bits_per_second, uint64_t reserve = 0);
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
-  AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
+  AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0,
+            const std::string& rack = "");
   // The share of the cap that nobody has wanted lately. Whether an ask has to wait shows less: asks
   // come in bursts, and most of them wait even on an uplink that is half idle.
   double idle_share(Time now);
@@ -38,24 +38,24 @@ class Budget {
   Time next_chance(Time now) const;
 
   // Reports granted bytes that have been delivered, or never will be.
-  void release(uint64_t bytes, Time now);
+  void release(uint64_t bytes, Time now, const std::string& rack = "");
   // Reports bytes that crossed without a grant.
-  void charge(uint64_t bytes, Time now);
+  void charge(uint64_t bytes, Time now, const std::string& rack = "");
 
   double bytes_per_second() const { return rate_; }  // the cap, less the reserve
   uint64_t largest_grant() const;
   uint64_t total() const { return total_; }  // granted and charged
 
  private:
+  double refill_rate() const;
   void advance(Time now);
   void spend(uint64_t bytes, Time now);
 
   double rate_ = 0;
   double tokens_ = 0;
   Time refilled_{};
-  double idle_share_ = 1;               // a moving average
-  std::multimap<Time, Grant> waiting_;  // by turn
-  uint64_t waiting_bytes_ = 0;
+  double idle_share_ = 1;  // a moving average
+  AskQueue queue_;
   AskId last_id_ = 0;
   uint64_t outstanding_ = 0;
   std::deque<std::pair<Time, uint64_t>> spent_;  // each until that time

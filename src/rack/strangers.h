@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
@@ -18,21 +19,26 @@ class Strangers {
   bool contains(const std::string& rack) const { return !senders_.contains(rack); }
 
   // These are for every other rack, since it may become a stranger with grants in its hands.
-  void note_grant(const std::string& rack, uint64_t bytes, double rate, Time now);
+  // `fee` is what asking for the grant has put on the uplink, each way.
+  void note_grant(const std::string& rack, uint64_t bytes, uint64_t fee, double rate, Time now);
   void note_release(const std::string& rack, uint64_t bytes) { racks_[rack].held -= bytes; }
   void note_ask(const std::string& rack, Time now) { racks_[rack].asked_until = now + 1s; }
   // Of the bytes that a rack says have crossed without a grant, returns those that are believed.
-  uint64_t believe(const std::string& rack, uint64_t bytes, double rate, Time now);
+  // A rack that is no stranger may be hostile too. It is believed for more, in step with its
+  // grants.
+  enum Way { kSent, kReturned };
+  uint64_t believe(const std::string& rack, Way way, uint64_t bytes, double rate, Time now);
 
   // When a stranger may next ask. Time::max() means: after it has released some.
   Time next_turn(const std::string& rack, double rate, Time now);
 
  private:
   struct Rack {
-    uint64_t held = 0;     // granted and not released
-    Time granted_until{};  // its grants have used up its share until then
-    Time charged_until{};  // and so have its bytes without a grant
-    Time asked_until{};    // it counts as wanting the uplink until then
+    uint64_t held = 0;               // granted and not released
+    Time granted_until{};            // its grants have used up its share until then
+    Time charged_until{};            // and so have its bytes without a grant
+    std::array<double, 2> credit{};  // by Way: the bytes that its grants make plausible
+    Time asked_until{};              // it counts as wanting the uplink until then
   };
 
   std::set<std::string> senders_;

@@ -106,11 +106,12 @@ Task<> Uplink::serve_budgets() {
 }
 
 Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
-                                proto::AskGrant::Urgency urgency, double priority) {
+                                proto::AskGrant::Urgency urgency, double priority,
+                                std::string rack) {
   const Time asked = now();
   const double idle = budgets_[direction].idle_share(asked);
   const Budget::AskId id =
-      budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, priority);
+      budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, priority, rack);
   Waiter waiter;
   waiters_[direction][id] = &waiter;
   changed_.notify();
@@ -146,14 +147,15 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   }
   for (const Direction either : {kOut, kIn}) charge_for(*asker, either, kGrantFee);
 
-  proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
+  proto::Grant grant =
+      co_await take(direction, bytes, request.urgency(), request.priority(), rack_of(*asker));
   grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   Outstanding& total = account_of(asker).by_rack[request.to_rack()];
   total.bytes += grant.bytes();
   if (direction == kIn) {
-    strangers_.note_grant(asker->peer().rack, grant.bytes(), budgets_[kIn].bytes_per_second(),
-                          now());
+    strangers_.note_grant(asker->peer().rack, grant.bytes(), kGrantFee,
+                          budgets_[kIn].bytes_per_second(), now());
   }
   total.other_leader = outstanding.other_leader;
   if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
@@ -231,9 +233,11 @@ void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr
 }
 
 void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {
-  if (direction_of(asker) == kIn)
-    bytes = strangers_.believe(asker.peer().rack, bytes, budgets_[kIn].bytes_per_second(), now());
-  charge(direction, bytes);
+  if (direction_of(asker) == kOut) return charge(direction, bytes);
+  const Strangers::Way way = direction == kIn ? Strangers::kSent : Strangers::kReturned;
+  bytes = strangers_.believe(rack_of(asker), way, std::min(bytes, kMaxChargeBytes),
+                             budgets_[kIn].bytes_per_second(), now());
+  if (bytes > 0) budgets_[direction].charge(bytes, now(), rack_of(asker));
 }
 
 void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outstanding,
@@ -241,7 +245,7 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
   const Direction direction = direction_of(asker);
   report.set_delivered(std::min(report.delivered(), outstanding.bytes));
   outstanding.bytes -= report.delivered();
-  budgets_[direction].release(report.delivered(), now());
+  budgets_[direction].release(report.delivered(), now(), rack_of(asker));
   if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
   charge_for(asker, direction, report.extra());
   charge_for(asker, direction == kOut ? kIn : kOut, report.returned());
@@ -331,6 +335,10 @@ void Uplink::release_of_call(Direction direction, uint64_t bytes, Account& accou
 
 Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
   return asker.peer().rack == network_.identity().rack ? kOut : kIn;
+}
+
+std::string Uplink::rack_of(const net::Connection& asker) const {
+  return direction_of(asker) == kIn ? asker.peer().rack : "";
 }
 
 Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {

@@ -71,7 +71,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
 
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
-                          double priority = 0);
+                          double priority = 0, std::string rack = "");
   struct Gathering;
   bool cannot_grant() const;
   Task<> gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call);
@@ -83,6 +83,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
+  std::string rack_of(const net::Connection& asker) const;  // as AskQueue knows it
   Account& account_of(const net::ConnectionPtr& asker);
   void charge_for(const net::Connection& asker, Direction direction, uint64_t bytes);
   void release_outstanding(const net::Connection& asker, Outstanding& outstanding,

@@ -54,6 +54,8 @@ Task<> ReadPermit::ask_ledger(const std::string& reader) {
         if (is_holder(*image, host.name())) holders_.push_back(host);
       }
       image_ = *image;
+      is_for_recovery_ = !has(image->hosts(), reader) ||
+                         (is_owner && guest.state() == proto::GuestRecord::RESTORING);
       co_return;
     }
   }

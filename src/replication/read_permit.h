@@ -21,6 +21,8 @@ class ReadPermit {
 
   // Throws Error::kDenied unless the frame is the image's.
   Task<> require(Extent extent);
+  // Whether the ledger has the reader restore the guest, or make a replica.
+  bool is_for_recovery() const { return is_for_recovery_; }
 
  private:
   bool is_for(const std::string& gang, LogId log, uint64_t manifest) const;
@@ -35,6 +37,7 @@ class ReadPermit {
   std::vector<proto::HostRecord> holders_;
   std::set<Extent> frames_;
   bool has_all_frames_ = false;
+  bool is_for_recovery_ = false;
 };
 
 }  // namespace gangway::replication

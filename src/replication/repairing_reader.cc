@@ -56,6 +56,10 @@ RepairingReader::~RepairingReader() {
   }
 }
 
+Task<> RepairingReader::on_disk(Task<> work) {
+  return fetched_ > 0 ? disk_.for_recovery(std::move(work)) : std::move(work);
+}
+
 Task<Frame> RepairingReader::read_here(Extent extent) {
   const Frame frame = co_await log_->read(extent);
   on_read();
@@ -76,7 +80,7 @@ Task<Frame> RepairingReader::read(Extent extent) {
       ++fetched_;
       on_read();
       // A guest can be restored even if this disk takes nothing.
-      if (co_await try_await(store(extent, relabelled(frame)))) unstored_ = true;
+      if (co_await try_await(on_disk(store(extent, relabelled(frame))))) unstored_ = true;
       co_return frame;
     } catch (const Error& error) {
       if (!is_final(error)) unasked = error;
@@ -106,6 +110,7 @@ Task<> RepairingReader::store(Extent extent, Frame frame) {
       !co_await log_->put_if_vacant(extent, std::move(frame))) {
     throw Error(Error::kCorrupt, "an image names a frame that lies across another");
   }
+  log_->mark_as_recovery();
 }
 
 Task<Frame> RepairingReader::fetch(Holder& holder, Extent extent) {
@@ -125,7 +130,11 @@ Task<Frame> RepairingReader::fetch(Holder& holder, Extent extent) {
   const auto reply = co_await holder.connection->call_with<proto::Done>(request, {}, 10min);
   if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "that is another frame");
   const Frame frame = Frame::check(log_->key(), reply.payload);
-  if (holder.connection->peer().rack != member_.rack()) from_other_rack_ += frame.pages();
+  if (holder.connection->peer().rack == member_.rack()) {
+    disk_.note_recovery();
+  } else {
+    from_other_rack_ += frame.pages();
+  }
   co_return frame;
 }
 
@@ -153,14 +162,14 @@ Task<> RepairingReader::copy_and_check() {
     // would be fetched for nothing at each try.
     if (!ledger::is_log_of(image_.log(), image_.gang(), member_.name())) check_stored();
   });
-  const auto unsynced = co_await try_await(log_->sync(image.frames()));
+  const auto unsynced = co_await try_await(on_disk(log_->sync(image.frames())));
   if (disk_.losses != losses) throw Error(Error::kUnknown, "the disk lost frames meanwhile");
   is_all_here_ = fetched_ == 0;
   if (unsynced) throw Error(*unsynced);
   check_stored();
   // Any holder can give a wrong frame the right checksums. An earlier try may have stored one.
   if (fetched_ > 0 || !has(image_.hosts(), member_.name())) {
-    co_await check_root(image_, [this](Extent extent) { return read_here(extent); });
+    co_await on_disk(check_root(image_, [this](Extent extent) { return read_here(extent); }));
   }
 }
 

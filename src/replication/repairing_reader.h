@@ -39,6 +39,8 @@ class RepairingReader {
     net::ConnectionPtr connection;
     bool dialled = false;
   };
+  // Until it has had to fetch a frame, it may be only checking a replica that is whole.
+  Task<> on_disk(Task<> work);
   Task<Frame> read_here(Extent extent);
   Task<Frame> fetch(Holder& holder, Extent extent);
   Frame relabelled(const Frame& frame) const;
@@ -49,7 +51,7 @@ class RepairingReader {
   Task<std::map<Extent, page::Digest>> compare_with(Holder& holder);
 
   rack::Member& member_;
-  const vault::Disk& disk_;
+  vault::Disk& disk_;
   const proto::Image image_;
   const std::shared_ptr<Log> log_;
   std::vector<Holder> holders_;

@@ -63,7 +63,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   const auto reading = std::make_shared<Semaphore>(16);
 
   router.on<proto::PutFrame>(
-      Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
+      Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::FramePut> {
         co_await require_writer(member, request, call.caller().name);
         co_await require_announced(member, request.gang(), call.caller().name);
         co_await unlock(vault, member.ledger(), request.gang());
@@ -81,7 +81,9 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         }
         co_await require_announced(member, request.gang(), call.caller().name);  // as it listens
         co_await listener(log, extent, *Frame::read_label(log->key(), frame.bytes().span()));
-        co_return proto::Done();
+        proto::FramePut reply;
+        reply.set_is_recovering(vault.disk().is_recovering());
+        co_return reply;
       });
 
   router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call& call) -> Task<proto::Done> {
@@ -97,13 +99,16 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         const auto log = vault.find(request.gang(), request.log());
         const Extent extent{request.extent()};
         Buffer frame;
-        {
-          const Semaphore::Permit permit = co_await reading->acquire();
+        const auto read = [&]() -> Task<> {
+          const Semaphore::Permit turn = co_await reading->acquire();
           frame = co_await log->read_unchecked(extent);
-        }
+        };
+        const bool is_recovery = permit && permit->is_for_recovery();
+        co_await (is_recovery ? vault.disk().for_recovery(read()) : read());
         // Only now, since a holder that lacks a frame must say so even if it cannot open the image.
         if (permit) co_await permit->require(extent);
-        rack::Pacer::attach(member, *call.connection);
+        if (is_recovery && call.caller().rack == member.rack()) vault.disk().note_recovery();
+        rack::Pacer::attach(member, *call.connection)->set_urgency(proto::AskGrant::RECOVERY);
         call.reply_payload = std::move(frame);
         co_return proto::Done();
       });

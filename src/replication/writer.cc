@@ -23,6 +23,10 @@ constexpr Duration kMaxSendDelay = 5ms;
 constexpr size_t kMaxFramesInFlight = 256;
 constexpr Duration kMirrorRetryDelay = 200ms;
 constexpr Duration kMaxUnsynced = 250ms;
+// A drain that has not got on for 10 s says that it is waiting.
+constexpr Duration kMaxGivingWay = 4s;
+// A mirror can say that it is still recovering only when it is sent another frame.
+constexpr Duration kMirrorRecoversFor = 1s;
 
 }  // namespace
 
@@ -38,6 +42,7 @@ std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const 
 
 Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
     : member_(member),
+      disk_(vault.disk()),
       log_(vault.log(gang.id(), ledger::new_log_id(gang.id(), member.name()))),
       picker_(member, gang.id()),
       mirrors_(std::clamp(gang.copies(), 1U, 8U) - 1) {}
@@ -77,6 +82,13 @@ Task<> Writer::wait_for_capacity(Priority priority) {
   co_await log_->wait_for_capacity(reserve);
   const uint64_t end = offset_of(extents_.size());
   if (end > kMaxUnmirrored + reserve) co_await mirrors_reach(end - kMaxUnmirrored - reserve);
+}
+
+Task<bool> Writer::give_way_to_recoveries() {
+  const auto is_needed = [&] { return disk_.is_recovering() || now() < mirror_recovers_until_; };
+  if (!is_needed()) co_return false;
+  for (const Time end = now() + kMaxGivingWay; is_needed() && now() < end;) co_await sleep(20ms);
+  co_return true;
 }
 
 Task<std::vector<std::string>> Writer::replicas() {
@@ -293,7 +305,9 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
   request.set_log(log_->id());
   request.set_extent(extents_[index].bits);
   try {
-    co_await connection->bulk_lane().call_with<proto::Done>(request, frame.bytes());
+    const auto reply =
+        co_await connection->bulk_lane().call_with<proto::FramePut>(request, frame.bytes());
+    if (reply.body.is_recovering()) mirror_recovers_until_ = now() + kMirrorRecoversFor;
     note_received(mirror, index);
   } catch (const Error& error) {
     mirror.refused_for_leader |= error.kind() == Error::kConflict;

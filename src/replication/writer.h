@@ -32,6 +32,9 @@ class Writer : public std::enable_shared_from_this<Writer> {
   // Urgent pages, which a paused guest may be waiting for, can use a reserve beyond that.
   Task<> wait_for_capacity(Priority priority);
   bool has_capacity() const;  // for pages that are not urgent
+  // Waits while this host or a mirror is busy with a recovery (vault/disk.h), but not for long, so
+  // that the drain still gets on. Returns whether it has waited.
+  Task<bool> give_way_to_recoveries();
   // This host and the mirrors, once there are enough. Throws if the disk refuses frames.
   Task<std::vector<std::string>> replicas();
   std::vector<std::string> whole_mirrors() const;  // those that have every frame just now
@@ -87,6 +90,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Task<> mirrors_reach(uint64_t offset, Backlog backlog = Backlog::kIgnore);
 
   rack::Member& member_;
+  const vault::Disk& disk_;
   const std::shared_ptr<Log> log_;
   MirrorPicker picker_;
   bool stopped_ = false;
@@ -98,6 +102,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;
   uint64_t slow_mirrors_left_ = 0;
+  Time mirror_recovers_until_;
   CondVar appended_;
   CondVar progress_;
 };

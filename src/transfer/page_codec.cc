@@ -45,7 +45,8 @@ PulledPages decode_similar(const OfferRequest& offer, const IndexList& which,
 }  // namespace
 
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
-                                          const IndexList& which, bool allow_deltas) {
+                                          const IndexList& which, bool allow_deltas,
+                                          const page::BlockHasher& hasher) {
   IndexList with_signature;
   for (const uint32_t i : which) {
     if (allow_deltas && !sink.table().digest(offer.pages[i]).is_zero()) with_signature.push_back(i);
@@ -57,7 +58,7 @@ net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferReque
   sink.read(select(offer.pages, with_signature), old.span());
   for (size_t k = 0; k < with_signature.size(); ++k) {
     store_at(request.payload.data() + k * sizeof(page::BlockSignature),
-             page::signature_of(page::page_at(old.span(), k)));
+             hasher.signature_of(page::page_at(old.span(), k)));
   }
   request.body.set_offer(offer.id);
   request.body.set_wanted(write_bitmap(which));
@@ -67,7 +68,7 @@ net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferReque
 
 EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
                          const proto::Pull& pull, Bytes signatures, const IndexList& no_delta,
-                         const Compression& compression) {
+                         const Compression& compression, const page::BlockHasher& hasher) {
   constexpr size_t kMaxDeltaBytes = kPageSize * 3 / 4;
   const IndexList wanted = read_bitmap(pull.wanted(), offered.size());
   const IndexList with_signature = read_bitmap(pull.with_signature(), offered.size());
@@ -92,7 +93,7 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
         !std::ranges::binary_search(no_delta, i)) {
       const size_t at = (signature - with_signature.begin()) * sizeof(page::BlockSignature);
       const page::BlockMask mask =
-          page::blocks_that_differ(content, load<page::BlockSignature>(&signatures[at]));
+          hasher.blocks_that_differ(content, load<page::BlockSignature>(&signatures[at]));
       if (page::size_of(mask) <= kMaxDeltaBytes) {
         page::append_blocks(content, mask, blocks);
         reply.body.add_blocks(mask);

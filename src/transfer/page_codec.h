@@ -5,6 +5,7 @@
 #pragma once
 
 #include "page/compression.h"
+#include "page/delta.h"
 #include "page/similarity/encoder.h"
 #include "transfer/page_sink.h"
 #include "transfer/page_source.h"
@@ -36,7 +37,8 @@ struct PulledPages {
 
 // Destination: asks for some of an offer's pages, with block signatures of what they replace.
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
-                                          const IndexList& which, bool allow_deltas);
+                                          const IndexList& which, bool allow_deltas,
+                                          const page::BlockHasher& hasher);
 
 // How whole pages are compressed: against bases if there is an encoder, or else with `effort`.
 struct Compression {
@@ -55,7 +57,7 @@ struct EncodedPull {
 // delta. `offered` lists the offer's pages; those in `no_delta`, ascending, go whole.
 EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
                          const proto::Pull& pull, Bytes signatures, const IndexList& no_delta,
-                         const Compression& compression);
+                         const Compression& compression, const page::BlockHasher& hasher);
 
 // Destination: throws Error::kInvalid unless the reply fits the pull and agrees with itself.
 void validate_reply(const page::HashedMemory& sink, const OfferRequest& offer,

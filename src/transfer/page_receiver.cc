@@ -76,6 +76,8 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                                             std::vector<page::Fingerprint> fingerprints) {
   dedup::DedupSession& session = *destination_.session;
   const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
+  // It has claimed nothing yet, so no other move waits for it meanwhile.
+  const bool gave_way = offer.can_wait() && co_await session.writer()->give_way_to_recoveries();
   if (pages.empty())
     co_await session.writer()->wait_for_capacity(priority);  // zeros too add to the image's maps
   const page::Fingerprinter fingerprinter =
@@ -98,7 +100,7 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   accepted.set_found_on_host(result.found_on_host);
   accepted.set_found_in_rack(result.found_in_rack);
   accepted.set_saw_failure(result.saw_failure);
-  accepted.set_congested(result.congested);
+  accepted.set_congested(result.congested || gave_way);
   co_return accepted;
 }
 

@@ -136,6 +136,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
     offer.set_attempt(naming);
     offer.set_urgent(priority_ == Priority::kUrgent);
+    offer.set_can_wait(can_wait_);
     if (gang_.dedup() == proto::Gang::RACK && !named.empty())
       offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
 
@@ -217,8 +218,8 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
   open->uses_bases |= compression.encoder != nullptr;
   auto [reply, candidates, own_in_cache] = co_await compute().run(
       [&] {
-        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta,
-                            compression);
+        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta, compression,
+                            page::BlockHasher(gang_.secret()));
       },
       priority_);
   if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {

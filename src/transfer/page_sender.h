@@ -27,6 +27,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   static void route(net::Router& router);
 
   void set_priority(Priority priority) { priority_ = priority; }
+  void set_can_wait(bool can_wait) { can_wait_ = can_wait; }  // see proto::Offer
 
   // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
@@ -86,6 +87,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const net::ConnectionPtr connection_;
   const std::shared_ptr<dedup::CoreTransferLog> record_;
   Priority priority_ = Priority::kNormal;
+  bool can_wait_ = false;
 
   page::PageSet unsent_;    // the destination lacks what the table says
   page::PageSet in_offer_;  // which has not been accepted yet

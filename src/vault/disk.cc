@@ -13,6 +13,11 @@ constexpr Duration kSlownessLasts = 5min;
 constexpr Duration kLookEvery = 500ms;
 // Longer than the delay between two tries of a write, a repair or a probe.
 constexpr Duration kErrorLasts = 5s;
+// Longer than a frame takes between neighbours that are busy with a drain.
+constexpr Duration kRecoveryLasts = 500ms;
+// Between two short writes of another log. A mirror that takes nothing for 6 s is given up.
+constexpr uint64_t kRecoveriesShare = 8 * kMiB;
+constexpr Duration kMaxGivingWay = 1500ms;
 
 }  // namespace
 
@@ -87,6 +92,31 @@ void Disk::check_not_hung(Access access) const {
   throw Error(Error::kUnknown, "the vault's disk does not finish a {}",
               access == kRead ? "read" : "write");
 }
+
+Task<> Disk::for_recovery(Task<> work) {
+  const auto self = shared_from_this();
+  ++recovering_;
+  const auto error = co_await try_await(std::move(work));
+  --recovering_;
+  if (error) throw Error(*error);
+}
+
+Task<> Disk::write_for_recovery(Task<> write, uint64_t bytes) {
+  const auto self = shared_from_this();
+  ++recovery_writes_;
+  const auto error = co_await try_await(for_recovery(std::move(write)));
+  --recovery_writes_;
+  recovered_bytes_ += bytes;
+  if (error) throw Error(*error);
+}
+
+Task<> Disk::give_way_to_recoveries() {
+  const uint64_t enough = recovered_bytes_ + kRecoveriesShare;
+  const Time end = now() + kMaxGivingWay;
+  while (recovery_writes_ > 0 && recovered_bytes_ < enough && now() < end) co_await sleep(2ms);
+}
+
+void Disk::note_recovery() { recovering_until_ = now() + kRecoveryLasts; }
 
 void Disk::note_error(const Error& error) {
   if (error.kind() != Error::kFailed) return;

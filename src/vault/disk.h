@@ -40,6 +40,17 @@ class Disk : public std::enable_shared_from_this<Disk> {
   std::string fault() const;
   void note_error(const Error& error);
 
+  // A *recovery* is a restore, or the rebuilding of a replica. It goes before a drain's first
+  // rounds, since a guest is down or one failure from being lost. It counts only while it gets on,
+  // or waits for this disk: one that waits for another host or for the cap gains nothing from an
+  // idle disk.
+  Task<> for_recovery(Task<> work);  // for a step that waits for this disk
+  void note_recovery();              // a frame has come from a neighbour, or gone to one
+  Task<> write_for_recovery(Task<> write, uint64_t bytes);
+  // For any other write. Waits while recoveries are writing, until they have had their share.
+  Task<> give_way_to_recoveries();
+  bool is_recovering() const { return recovering_ > 0 || now() < recovering_until_; }
+
   // Grows whenever a log finds that frames have gone which it could read before.
   uint64_t losses = 0;
   uint64_t bytes_written = 0;  // to logs
@@ -54,6 +65,10 @@ class Disk : public std::enable_shared_from_this<Disk> {
   bool watching_ = false;
   Duration slowest_{};  // of the calls that have succeeded lately
   Time slowest_at_;
+  int recovering_ = 0;
+  int recovery_writes_ = 0;  // of those
+  uint64_t recovered_bytes_ = 0;
+  Time recovering_until_;
   std::string last_error_;
   Time last_error_at_;
 };

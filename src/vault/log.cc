@@ -13,6 +13,7 @@ constexpr size_t kMaxQueued = 16 * kMiB;
 constexpr size_t kMinWrite = 2 * kMiB;
 constexpr Duration kMaxWriteDelay = 50ms;
 constexpr size_t kMaxWriteBytes = 8 * kMiB;
+constexpr size_t kMaxWriteBytesInRecovery = kMiB;  // of other logs
 constexpr size_t kMaxFramesInWrite = 256;
 // A frame's size tells where the next begins, so one search has one read in flight. The file is
 // therefore cut into segments, and several are searched at once (journal/vault-care.md).
@@ -121,9 +122,18 @@ bool Log::is_write_due() const {
   return queue_.empty() || queued_bytes_ >= kMinWrite || queue_.front().number < frames_awaited_;
 }
 
+bool Log::has_recovery_queued() const {
+  return !queue_.empty() && queue_.front().number < frames_of_recovery_;
+}
+
+bool Log::must_give_way() const {
+  return disk_->is_recovering() && !has_recovery_queued() && pauses_waiting_ == 0;
+}
+
 Task<> Log::write_queue() {
   while (!queue_.empty() && !removed_) {
     co_await write_due_.until([&] { return is_write_due(); }, now() + kMaxWriteDelay);
+    if (must_give_way()) co_await disk_->give_way_to_recoveries();
     const std::optional<Error> failure = co_await write_some();
     if (removed_) break;
     failure_ = failure;
@@ -140,14 +150,18 @@ Task<std::optional<Error>> Log::write_some() {
   if (queue_.empty() || removed_) co_return std::nullopt;
   std::vector<LogFile::Piece> pieces;
   size_t bytes = 0;
+  const size_t most = must_give_way() ? kMaxWriteBytesInRecovery : kMaxWriteBytes;
   for (const Write& next : queue_) {
-    if (bytes >= kMaxWriteBytes || pieces.size() == kMaxFramesInWrite) break;
+    if (bytes >= most || pieces.size() == kMaxFramesInWrite) break;
     // Of two for one place, the later must be written last.
     const auto place = std::ranges::upper_bound(pieces, next.extent, {}, &LogFile::Piece::extent);
     pieces.insert(place, {next.extent, next.frame.bytes()});
     bytes += next.extent.size();
   }
-  if (auto failure = co_await try_await(write(pieces))) co_return failure;
+  Task<> writing = has_recovery_queued() && !failure_
+                       ? disk_->write_for_recovery(write(pieces), bytes)
+                       : write(pieces);
+  if (auto failure = co_await try_await(std::move(writing))) co_return failure;
   queue_.erase(queue_.begin(), queue_.begin() + pieces.size());
   queued_bytes_ -= bytes;
   written_at_ = now();
@@ -166,8 +180,11 @@ Task<> Log::write(std::span<const LogFile::Piece> pieces) {
 }
 
 Task<> Log::wait_for_capacity(uint64_t extra_bytes) {
-  co_await disk_->await(Disk::kWrite, progress_,
-                        [&] { return is_refusing() || queued_bytes_ <= kMaxQueued + extra_bytes; });
+  const auto has_room = [&] { return is_refusing() || queued_bytes_ <= kMaxQueued + extra_bytes; };
+  pauses_waiting_ += extra_bytes > 0;
+  const auto error = co_await try_await(disk_->await(Disk::kWrite, progress_, has_room));
+  pauses_waiting_ -= extra_bytes > 0;
+  if (error) throw Error(*error);
   check_writable();
 }
 

@@ -38,7 +38,9 @@ class Log : public std::enable_shared_from_this<Log> {
   // meanwhile wait_for_capacity() and sync() throw the reason. They also throw if the disk hangs,
   // and from a failed sync until what that covered has been written and synced again.
   void put(Extent extent, Frame frame);
-  // Waits while much is queued, and that much more.
+  // What is queued now is written before other logs' frames: see Disk::is_recovering().
+  void mark_as_recovery() { frames_of_recovery_ = frames_put_; }
+  // Waits while much is queued, and that much more. A paused guest asks for more.
   Task<> wait_for_capacity(uint64_t extra_bytes = 0);
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
@@ -92,6 +94,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> sync_now();
   Task<> write_doubted_again();
   bool is_write_due() const;
+  bool has_recovery_queued() const;
+  bool must_give_way() const;
   Task<> write_queue();
   Task<std::optional<Error>> write_some();
   const Frame* find_queued(Extent extent) const;
@@ -113,6 +117,8 @@ class Log : public std::enable_shared_from_this<Log> {
   size_t queued_bytes_ = 0;
   uint64_t frames_put_ = 0;
   uint64_t frames_awaited_ = 0;
+  uint64_t frames_of_recovery_ = 0;
+  int pauses_waiting_ = 0;
   Time written_at_;
   CondVar write_due_;
   bool writing_ = false;  // write_queue() is running

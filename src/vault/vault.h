@@ -36,6 +36,7 @@ class Vault {
   // Zero while the disk refuses a write or has a fault, whatever the file system reports.
   uint64_t free_bytes() const;
   const Path& directory() const { return directory_; }
+  Disk& disk() { return *disk_; }
   const Disk& disk() const { return *disk_; }
 
  private:

@@ -109,6 +109,7 @@ def test_namesakes_are_told_apart_and_never_meet(lab):
     assert fleet.domain(SECOND, "web").UUIDString() == uuid
     assert list(fleet.copies("transient").values()) == [Copy("running", False, False)]
     assert lab.vms()[second]["epoch"] == 2
+    assert "of firmware and other small RAM blocks" in lab.gangway("drains", "report").stdout
 
 
 def test_the_dry_run_says_why_each_domain_must_stay_and_the_drain_agrees(lab):

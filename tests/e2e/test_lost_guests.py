@@ -93,6 +93,31 @@ def test_a_paused_drain_does_not_hold_a_restore_to_its_cap(lab):
     wait_for(lambda: 4_000_000 in caps())
 
 
+def test_a_running_drains_cap_does_not_keep_a_lost_guest_down(lab):
+    family = vms(count=1, memory="40MiB", zero=0, pools={}, compress=1.0, dirty="0kB/s")
+    lab.up(scenario(family, hosts=(2, 2), cap="400Mbps"))
+    lab.drain("r01")
+    lab.gangway("uncordon", "r01")
+    lab.gangway("drain", "r02", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
+    lost = lab.vms()[GUEST]["host"]
+    lab.command("strike", "power-loss", lost)
+    # Across the uplink it would take over four minutes.
+    wait_for(lambda: (vm := lab.vms()[GUEST])["host"] != lost and vm["state"] == "running")
+    assert lab.vms()[GUEST]["rack"] == "r02"
+    lab.gangway("drains", "set-cap", "400Mbps")
+    wait_for(lambda: (vm := lab.vms()[GUEST])["rack"] == "r01" and vm["state"] == "running")
+
+
+def test_a_restore_that_must_cross_says_which_cap_it_waits_for(lab):
+    family = vms(count=2, memory="40MiB", zero=0, pools={}, compress=1.0, dirty="0kB/s")
+    lab.up(scenario(family, hosts=(2, 2), host_memory="64MiB", cap="400Mbps"))
+    lab.drain("r01")
+    lab.gangway("uncordon", "r01")
+    lab.gangway("drain", "r02", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
+    lab.command("strike", "power-loss", lab.vms()[GUEST]["host"])
+    wait_for(lambda: "to cross from r02, under the cap of drain" in lab.vms()[GUEST]["note"])
+
+
 def test_a_drain_whose_racks_have_both_lost_power_can_be_cancelled(lab):
     family = vms(count=2, memory="16MiB", zero=0, pools={}, compress=1.0, dirty="0kB/s")
     lab.up(scenario(family, hosts=(2, 2), cap="4Mbps"))

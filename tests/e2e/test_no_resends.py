@@ -1,12 +1,13 @@
 """A pause and a slow link are no failures, so the audit allows no page to cross twice or be lost."""
 
 import json
+import os
 import random
 import struct
 import time
 
 import pytest
-from harness import needs_root, scenario, wait_for
+from harness import needs_root, scenario, vms, wait_for
 
 pytestmark = [pytest.mark.long, needs_root]
 
@@ -50,3 +51,26 @@ def test_a_drain_that_is_paused_again_and_again(lab):
     assert drain.wait(300) == 0
     assert drains(lab)[0]["moves"]["aborted"] > 0
     assert lab.audit()["pages"]["resent"] == 0
+
+
+def test_drains_that_are_cancelled_on_a_slow_link(lab):
+    """GANGWAY_STEERINGS makes it a campaign."""
+    family = vms(count=GUESTS, memory="32MiB", zero=0, pools={}, compress=1.0)
+    lab.up(scenario(family, hosts=(1, 3), host_memory="512MiB", cap="400Mbps"))
+    lab.command("strike", "slow-link", "r01-h01", "--rate", "20Mbps")
+    moments = random.Random(1)
+    is_open = lambda: any(drain["state"] != "FINISHED" for drain in drains(lab))
+    is_moving = lambda: any(drain["moves"]["moving"] for drain in drains(lab))
+    for turn in range(int(os.environ.get("GANGWAY_STEERINGS", 4))):
+        if is_open():
+            lab.gangway("drains", "resume")
+        else:
+            lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+        wait_for(is_moving)
+        time.sleep(moments.uniform(0.1, 1.5))
+        lab.gangway("drains", "cancel" if turn % 2 else "pause")
+        wait_for(lambda: not (is_open() if turn % 2 else is_moving()))
+    for drain in drains(lab):
+        assert not any(int(drain["pages"][name]) for name in ("lost_in_flight", "lacked_bases"))
+        assert not int(drain["resent"])
+    assert sum(int(drain["pages"]["crossed"]) for drain in drains(lab)) > 0

@@ -103,11 +103,11 @@ std::vector<std::string> seeds() {
   transfer::write_runs(ends().all, *offer.mutable_pages());
   offer.set_fingerprints(
       transfer::write_fingerprints(ends().offer.fingerprints, kFingerprintBytes));
-  const auto pull =
-      transfer::encode_pull(ends().sink, ends().offer, ends().all, /*allow_deltas=*/true);
+  const auto pull = transfer::encode_pull(ends().sink, ends().offer, ends().all,
+                                          /*allow_deltas=*/true, page::BlockHasher(1));
   const auto pulled = transfer::encode_pages(*move::as_source(ends().source), ends().all, pull.body,
                                              pull.payload.span(),
-                                             /*no_delta=*/{0, 1}, {})
+                                             /*no_delta=*/{0, 1}, {}, page::BlockHasher(1))
                           .reply;
   proto::BeginMove begin;
   begin.set_zero_chunks(transfer::write_bitmap({0}));
@@ -137,7 +137,7 @@ void try_input(Bytes input) {
   }
   if (proto::Pull pull; input[0] == 'p' && pull.ParseFromString(body)) {
     transfer::encode_pages(*move::as_source(ends().source), ends().all, pull, payload.span(), {},
-                           {.effort = page::Effort::kNone});
+                           {.effort = page::Effort::kNone}, page::BlockHasher(1));
   }
   if (proto::Pulled pulled; input[0] == 'r' && pulled.ParseFromString(body)) {
     const page::HashedMemory sink{ends().sink.table(),

@@ -96,6 +96,11 @@ constexpr std::array kDeadDiskPaths = {"an image was given up"};
 // The same for fifty seeds of --standstills.
 constexpr std::array kStandstillPaths = {"a guest was listed as paused"};
 
+// The same for two hundred seeds of --steering.
+constexpr std::array kSteeringPaths = {"a drain with no fault was cancelled",
+                                       "a drain with no fault was paused",
+                                       "a stream stood still on a crowded link"};
+
 struct Workload {
   void (*run)(uint64_t seed);
   std::span<const char* const> rare_paths;
@@ -207,6 +212,8 @@ int main(int argc, char** argv) {
   app.add_flag("--standstills", standstills, "Long faults in a pause, which leave the hosts live");
   app.add_flag("--unreadable", gangway::sim::world().damages_records,
                "With --domains or --standstills: records are unreadable for a while");
+  bool steering = false;
+  app.add_flag("--steering", steering, "No faults, but pauses, cancellations and slow links");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
@@ -214,6 +221,9 @@ int main(int argc, char** argv) {
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
   namespace sim = gangway::sim;
+  if (steering)
+    return sim::run_seeds({sim::run_steering_workload, sim::kSteeringPaths, 200}, first, count,
+                          jobs);
   if (dead_disk)
     return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,
                           jobs);

@@ -119,22 +119,23 @@ void look_on(const std::shared_ptr<const api::Drain>& drain,
   });
 }
 
+void steer(const api::Drain& drain, api::UpdateDrain::Action action) {
+  api::UpdateDrain request;
+  request.set_id(drain.id());
+  request.set_action(action);
+  await(give_order([request](control::Coordinator& coordinator) -> Task<> {
+          co_await try_await(control::DrainApi(coordinator).update_drain(request, "sim"));
+        }),
+        "steering a drain");
+}
+
 // A pause is no failure, so it excuses no page that is lost or crosses again.
 void pause_now_and_then(const api::Drain& drain, const bool& done) {
-  const auto update = [&](api::UpdateDrain::Action action) {
-    api::UpdateDrain request;
-    request.set_id(drain.id());
-    request.set_action(action);
-    await(give_order([request](control::Coordinator& coordinator) -> Task<> {
-            co_await try_await(control::DrainApi(coordinator).update_drain(request, "sim"));
-          }),
-          "steering a drain");
-  };
   for (uint64_t pauses = 1 + world().below(8); pauses > 0; --pauses) {
     if (world().run_until([&] { return done; }, world().between(50ms, 1s))) return;
-    update(api::UpdateDrain::PAUSE);
+    steer(drain, api::UpdateDrain::PAUSE);
     world().run_for(world().between(0s, 1s));
-    update(api::UpdateDrain::RESUME);
+    steer(drain, api::UpdateDrain::RESUME);
     note("a drain with no fault was paused");
   }
 }
@@ -172,6 +173,36 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   for (Machine& machine : world().machines) machine.vault_capacity.reset();
 }
 
+// Pauses a drain, and perhaps cancels it, while nothing fails. Returns whether it emptied its rack.
+bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
+  const Time began = now();
+  const auto drain = std::make_shared<api::Drain>();
+  const auto done = give_order(
+      [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
+  world().run_until([&] { return !drain->id().empty(); }, kMaxRecovery);
+  if (is_slow && world().one_in(3)) {
+    world().after(world().between(0s, 1s), nullptr, [] {
+      machine_named("r1a").link_is_crowded_until = now() + world().between(5s, 40s);
+      note("a stream stood still on a crowded link");
+    });
+  }
+  if (!cancel || world().one_in(2)) pause_now_and_then(*drain, *done);
+  if (cancel && !world().run_until([&] { return *done; }, world().between(50ms, 1500ms))) {
+    steer(*drain, api::UpdateDrain::CANCEL);
+    note("a drain with no fault was cancelled");
+  }
+  await(done, "a drain with no fault");
+  const bool is_drained = drain->result() == proto::DrainRecord::DRAINED;
+  require(is_drained || cancel, "no progress: {}", drain->ShortDebugString());
+  audit_resends(*drain, began, /*undisturbed=*/true);
+  for (const auto& [name, move] : the_store().all<proto::MoveRecord>("moves")) {
+    require(move.abort_cause() != proto::MoveRecord::CANCELLED || move.has_stats() ||
+                move.outcome() != proto::MoveRecord::ABORTED,
+            "promise 5: a drain has ended while the pages of {} are on their way", move.guest());
+  }
+  return is_drained;
+}
+
 }  // namespace
 
 void run_workload(uint64_t seed) {
@@ -205,6 +236,33 @@ void run_workload(uint64_t seed) {
     faults.blackout();
     await_calm();
   }
+}
+
+void run_steering_workload(uint64_t seed) {
+  world().random.seed(seed);
+  const bool is_slow = world().one_in(2);
+  const uint64_t cap = (is_slow ? 40 : 2 + world().below(6)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  build_cluster(cap);
+  write_back_now_and_then();
+  create_guests(/*large=*/true);
+  for (Machine& machine : world().machines) {
+    if (is_slow && machine.rack == "r1") machine.link_bytes_per_second = 20e6 / 8;
+  }
+  api::DrainRequest request;
+  request.add_places("r1");
+  request.set_cap_bits_per_second(cap);
+  if (world().one_in(2)) request.set_max_pause_us(5'000'000);
+  for (uint64_t cancels = world().below(4);; --cancels) {
+    if (steer_drain(request, is_slow, /*cancel=*/cancels > 0)) break;
+  }
+  require(!world().seen.contains("a move was aborted: FAULT"), "a move failed for nothing");
+  require(!world().seen.contains("a base was missing or wrong"),
+          "promise 5: pages were pulled again, with no fault");
+  require(!world().seen.contains("pages were lost in flight"),
+          "promise 5: pages were lost in flight, with no fault");
+  await_calm();
 }
 
 void run_stall_workload(uint64_t seed) {

@@ -11,6 +11,10 @@ void run_workload(uint64_t seed);
 // The same for drains that stall, or are very slow: see stalls.h.
 void run_stall_workload(uint64_t seed);
 
+// The same with no fault: drains are paused and cancelled at random moments, and half of them have
+// sources on slow links. No page may be lost in flight, or cross again.
+void run_steering_workload(uint64_t seed);
+
 // The same for one pair of faults, which chance alone seldom draws: in a pause, the destination's
 // disk hangs or dies for good, and its mirror loses power before it has synced.
 void run_dead_disk_workload(uint64_t seed);

@@ -34,6 +34,9 @@ struct Machine {
   bool refuses_guests = false;  // no guest's devices can be loaded there
   bool mute = false;            // what it sends is lost
   proto::Slowness slowness = proto::NOT_SLOW;
+  double link_bytes_per_second = 0;  // of what it sends; 0 for no limit
+  Time link_is_busy_until;
+  Time link_is_crowded_until;        // and drops all long packets to other racks meanwhile
   std::set<std::string> lost_racks;  // it has no route to these, though it has to all else
 
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }

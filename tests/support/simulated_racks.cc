@@ -213,7 +213,11 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
     if (hosts_.at(name).slow) health.set_slow(proto::SLOW_LINK);
     health.set_disk_free_bytes(hosts_.at(name).disk_free);
   }
-  for (const auto& [id, destination] : rack.running) report.add_started()->set_id(id);
+  for (const auto& [id, destination] : rack.running) {
+    proto::MoveProgress& progress = *report.add_started();
+    progress.set_id(id);
+    progress.set_is_winding_down(winding_down);
+  }
   report.set_bytes_out(rack.bytes_out);
   report.set_bytes_in(rack.bytes_in);
   return report;

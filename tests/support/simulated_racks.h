@@ -40,6 +40,7 @@ class SimulatedRacks {
   bool hold_moves = false;                     // open ones make no progress
   bool hold_orders = false;          // those that a leader has started do not reach their sources
   bool hold_stats = false;           // sources do not account for their decided moves
+  bool winding_down = false;         // sources say that they wait for the pages of their moves
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
   Duration needs_take{};             // a libvirt needs so long to say that it could run any domain

@@ -17,17 +17,25 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image,
 class ImageRepairer {
  public:
   ImageRepairer(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                const LocalGuests& local_guests)
-      : vault_(vault), member_(member), ledger_(ledger), guests_(local_guests) {}
+                const LocalGuests& local_guests, std::function<void()> on_copied_across)
+      : vault_(vault),
+        member_(member),
+        ledger_(ledger),
+        guests_(local_guests),
+        on_copied_across_(std::move(on_copied_across)) {}
 
   void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
   // Decides which replicas need repair(). With `verify_all`, all of them do.
   void take_assignments(const proto::HostAssignments& assignments, bool verify_all);
   const std::vector<proto::Image>& held() const { return held_; }  // as the ledger says
-  bool has_work() const { return !unverified_.empty(); }
+  bool has_work() const;
+  // Whether a copy from another rack may be storing frames in that log.
+  bool is_copying_into(vault::LogId log) const;
   Time worked_at() const { return worked_at_; }  // when a repair last got further than any before
 
-  // Tries each of those replicas, and then throws if one is still not whole.
+  // Tries each of those replicas, the missing ones first, and then throws if one is still not
+  // whole. Copies from other racks go on in the background, and call `on_copied_across` when they
+  // end. The cap can make them take minutes, and a rebuild from a neighbour must not wait for that.
   Task<> repair(const proto::HostAssignments& assignments);
 
  private:
@@ -36,14 +44,22 @@ class ImageRepairer {
 
   bool was_written_here(const proto::Image& image) const;
   bool is_alive_here(const proto::GuestRecord& record) const;
+  bool is_in_other_rack(const proto::Image& image) const;
+  Task<> repair_each(std::vector<proto::GuestRecord> records,
+                     const proto::HostAssignments& assignments);
+  Task<> copy_across(std::vector<proto::GuestRecord> records, proto::HostAssignments assignments);
   Task<> repair_one(const proto::GuestRecord& record, const proto::HostAssignments& assignments);
 
   vault::Vault& vault_;
   rack::Member& member_;
   ledger::FencedLedgerClient& ledger_;
   const LocalGuests& guests_;
+  const std::function<void()> on_copied_across_;
   std::vector<proto::Image> held_;
   std::set<ImageId> unverified_;
+  std::set<ImageId> far_;      // of those, the ones that only another rack has
+  std::set<ImageId> copying_;  // by copy_across()
+  std::set<ImageId> doubted_;  // of those: the disk may have lost some of what has been copied
   std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported
   std::map<ImageId, size_t> most_reads_;        // of any try at one of those
   std::map<ImageId, Time> unreadable_since_;

@@ -44,7 +44,7 @@ VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
     : vault_(vault),
       member_(member),
       ledger_(ledger),
-      repairer_(vault, member, ledger, local_guests) {
+      repairer_(vault, member, ledger, local_guests, [this] { wake(); }) {
   spawn("keeping images", follow_assignments());
   spawn("polling for replica assignments", poll());
   spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
@@ -134,6 +134,7 @@ Task<> VaultReconciler::collect_garbage(const Logs& logs,
   for (const auto& log : logs) {
     // A restore may be storing the frames of an image that these assignments do not name yet.
     if (has(assignments.open_gangs(), log->gang()) || restoring_ > 0) continue;
+    if (repairer_.is_copying_into(log->id())) continue;
     if (auto error = co_await try_await(gc_.collect(log, images))) failure = std::move(error);
   }
   if (failure) throw Error(*failure);

@@ -5,6 +5,20 @@
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
+namespace {
+
+// Whether a restore had better stay in its rack, although that is being drained. The guest then
+// runs while its pages cross under the drain's cap. A paused drain gives a restore a higher cap.
+bool is_too_slow_to_leave(const Records& records, const proto::DrainRecord& drain,
+                          const proto::GuestRecord& guest) {
+  constexpr Duration kLongestCopy = 5s;
+  const uint64_t cap =
+      records.cap_within(records.rack_of(guest.owner()), drain.cap_bits_per_second());
+  return drain.state() == proto::DrainRecord::RUNNING && !drain.has_trial() &&
+         8.0 * guest.definition().memory_bytes() > cap * to_seconds(kLongestCopy);
+}
+
+}  // namespace
 
 std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
                         const proto::GuestRecord& guest, ledger::Start start, HostChoice choice) {
@@ -13,6 +27,7 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
   // The owner's leader may not have noticed yet that it is off.
   const bool owner_is_off = !fencing.evidence(guest).empty() &&
                             cluster.ledger.hosts.find(guest.owner())->boot_id() == guest.boot_id();
+  bool stays_in_drain = false;
   const auto suits = [&](const std::string& host) {
     const std::string& rack = records.rack_of(host);
     if (rack.empty() || !cluster.racks.live(host) || !cluster.racks.reachable(rack)) return false;
@@ -20,9 +35,10 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
     const bool is_own = host == guest.owner();
     if (!(is_own ? choice.own : choice.others)) return false;
     // A cordon keeps new guests out. A host's own may stay, if they have nowhere else to go.
-    if (records.cordoned(host) && !(is_own && choice.has_waited)) return false;
-    if (!choice.has_waited && drain != nullptr && !drain->to().empty() && !has(drain->to(), rack))
-      return false;
+    const bool is_barred =
+        (records.cordoned(host) && !(is_own && choice.has_waited)) ||
+        (!choice.has_waited && drain != nullptr && !drain->to().empty() && !has(drain->to(), rack));
+    if (stays_in_drain ? !records.covers(*drain, host) : is_barred) return false;
     if (start == ledger::Start::kRestore && !has(guest.image().hosts(), host) &&
         !cluster.has_disk_for(guest.definition(), host)) {
       return false;
@@ -50,6 +66,14 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
   };
   for (const Names& circle : circles) {
     if (auto host = roomiest(cluster, circle, is_untried); !host.empty()) return host;
+  }
+  if (start == ledger::Start::kRestore && drain != nullptr &&
+      is_too_slow_to_leave(records, *drain, guest)) {
+    stays_in_drain = true;
+    for (const Names& circle : circles) {
+      if (auto host = roomiest(cluster, circle, is_untried); !host.empty()) return host;
+    }
+    stays_in_drain = false;
   }
   std::string host = roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), is_untried);
   // If all have failed, they take turns.

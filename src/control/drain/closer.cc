@@ -11,6 +11,9 @@ constexpr Duration kStatsWait = 1s;
 // Pages that were being pulled go on crossing for a while, and the count of resends must follow
 // them.
 constexpr Duration kStatsWaitAfterAbort = 6s;
+// They take longer under a low cap or on a slow link, and would cross again in the next drain if
+// this one closed meanwhile. By this time their calls have timed out.
+constexpr Duration kLongestWindDown = 11min;
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kHostsWait = 60s;
 constexpr Duration kHostsPollInterval = 100ms;
@@ -35,6 +38,7 @@ void Closer::step() {
     if (now() < *refusing_since_ + kRefusalStands) return;
   }
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
+  if (now() < state_.last_decision + kLongestWindDown && is_winding_down()) return;
   state_.start_task("closing drain " + state_.id(),
                     state_.closing.run(50ms, [this] { return close(); }));
 }
@@ -46,6 +50,19 @@ bool Closer::has_all_stats() const {
         move.outcome() == proto::MoveRecord::ABORTED && cluster_.racks.live(move.source());
     const Duration wait = winding_down ? kStatsWaitAfterAbort : kStatsWait;
     return move.has_stats() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
+  });
+}
+
+// Whether the source of a cancelled move still waits for its pages, as its leader says.
+bool Closer::is_winding_down() const {
+  if (state_.record.state() == proto::DrainRecord::CLOSING) return false;  // it has given up
+  return std::ranges::any_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
+    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    const std::string& rack = cluster_.records.rack_of(move.source());
+    const proto::MoveProgress* progress = cluster_.racks.progress(rack, move.id());
+    return move.outcome() == proto::MoveRecord::ABORTED && !move.has_stats() &&
+           move.abort_cause() == proto::MoveRecord::CANCELLED && cluster_.racks.reachable(rack) &&
+           cluster_.racks.live(move.source()) && progress != nullptr && progress->is_winding_down();
   });
 }
 

@@ -34,6 +34,23 @@ GuestState describe(Standstill::Why why, const std::string& host) {
   }
 }
 
+std::string what_restore_waits_for(const Records& records, const proto::GuestRecord& guest) {
+  const auto& holders = guest.image().hosts();
+  const std::string& rack = records.rack_of(guest.owner());
+  const auto is_near = [&](const std::string& host) { return records.rack_of(host) == rack; };
+  if (holders.empty() || std::ranges::any_of(holders, is_near))
+    return "it waits for its image to be read";
+  std::string text = fmt::format("it waits for its image to cross from {}, under the cap",
+                                 records.rack_of(holders[0]));
+  for (const std::string& host : holders) {
+    const proto::DrainRecord* drain = records.drain_of(host);
+    if (drain == nullptr || drain->state() == proto::DrainRecord::PAUSED) continue;
+    return fmt::format("{} of drain {} ({}); see `gangway drains set-cap`", text,
+                       drain->gang().id(), format_bit_rate(drain->cap_bits_per_second()));
+  }
+  return text;
+}
+
 }  // namespace
 
 GuestState state_of(const Reconciler& reconciler, const GuestRecord& guest) {
@@ -49,6 +66,8 @@ GuestState state_of(const Reconciler& reconciler, const GuestRecord& guest) {
   if (reconciler.cluster.ledger.hosts.unreadable().contains(host))
     return {"unknown", "its host's record in the store cannot be read; see docs/store.md"};
   if (racks.unreachable(host)) return {state_name(state), host + " does not answer"};
+  if (state == GuestRecord::RESTORING)
+    return {state_name(state), what_restore_waits_for(reconciler.cluster.records, guest)};
   if (state != GuestRecord::RUNNING)
     return {state_name(state), host + " has not yet reported that this is done"};
   if (now() < reconciler.cluster.records.started_at(guest.definition().name()) + kReportsLag)

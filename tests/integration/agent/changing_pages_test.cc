@@ -269,20 +269,21 @@ TEST_F(EqualFingerprints, OneThatIsBorrowedIsNotSavedAsTheOther) {
 }
 
 // Two pages whose first blocks differ but have one checksum.
-std::pair<std::string, std::string> pages_with_one_signature() {
+std::pair<std::string, std::string> pages_with_one_signature(uint64_t gang_secret) {
+  const page::BlockHasher hasher(gang_secret);
   std::map<uint32_t, uint64_t> seen;
   const auto variant = [](uint64_t number) {
-    return fmt::format("{:16}", number) + kOld.substr(16);
+    return std::string(as_text(page::sha256(bytes_of(number)).bytes)) + kOld.substr(32);
   };
   for (uint64_t number = 0;; ++number) {
     const auto [first, is_new] =
-        seen.emplace(page::signature_of(as_bytes(variant(number)))[0], number);
+        seen.emplace(hasher.signature_of(as_bytes(variant(number)))[0], number);
     if (!is_new) return {variant(first->second), variant(number)};
   }
 }
 
 TEST_F(ChangingPages, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
-  const auto [before, after] = pages_with_one_signature();
+  const auto [before, after] = pages_with_one_signature(cluster_.gang.secret());
   auto& guest = cluster_.boot("a1", kContent + before);
   guest.cues.before_pause = [&] { guest.on("a1").write(kPages, with_bit_flipped(after)); };
   const auto pages = committed(cluster_.move(guest, "b1"));
@@ -290,6 +291,15 @@ TEST_F(ChangingPages, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
   EXPECT_EQ(pages.offered_again(), 2);
   EXPECT_EQ(pages.lacked_bases(), 1);
   EXPECT_EQ(cluster_.arrivals('b', with_bit_flipped(after)), 1);
+}
+
+TEST_F(ChangingPages, GuestThatLacksTheKeyCannotMakeItsBlocksCollide) {
+  const auto [before, after] = pages_with_one_signature(cluster_.gang.secret() + 1);
+  auto& guest = cluster_.boot("a1", kContent + before);
+  guest.cues.before_pause = [&] { guest.on("a1").write(kPages, with_bit_flipped(after)); };
+  const auto pages = committed(cluster_.move(guest, "b1"));
+  EXPECT_EQ(pages.crossed_as_delta(), 1);
+  EXPECT_EQ(pages.lacked_bases(), 0);
 }
 
 TEST_F(ChangingPages, IsolatedTenantSharesWithNobodyElse) {

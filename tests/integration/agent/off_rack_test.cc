@@ -32,6 +32,33 @@ TEST_F(OffRack, PagesAreCountedIfTheyCrossTheCore) {
   EXPECT_EQ(image().off_rack().pages(), kPages);
 }
 
+TEST_F(OffRack, ACopyThatCrawlsUnderTheCapHoldsUpNoRebuildFromANeighbour) {
+  auto& large = cluster_.boot("a1", pages_from(1000, 8192));
+  cluster_.move(large, "b1");
+  auto& near = cluster_.boot("a1", kContent);
+  cluster_.move(near, "c2");
+  proto::Image& far_image = *cluster_.ledger.guests[large.name].mutable_image();
+  const auto is_wanted = [&](const ScriptedGuest& guest) {
+    return !cluster_.ledger.guests[guest.name].image().wanted().empty();
+  };
+  const auto set_cap = [&](uint64_t cap) {
+    cluster_.cap_bits_per_second = cap;
+    for (const auto* host : {"b1", "c1"}) cluster_.poke(host);
+  };
+  const size_t logs = cluster_.logs_on("c1").size();
+  set_cap(2'000'000);  // at which that image takes over three minutes
+  far_image.add_wanted("c1");
+  cluster_.poke("c1");
+  run_until([&] { return cluster_.logs_on("c1").size() > logs; });
+
+  cluster_.ledger.guests[near.name].mutable_image()->add_wanted("c1");
+  cluster_.poke("c1");
+  run_until([&] { return !is_wanted(near); });
+  EXPECT_TRUE(is_wanted(large));
+  set_cap(10'000'000'000);
+  run_until([&] { return !is_wanted(large); });
+}
+
 TEST_F(OffRack, CrossingsIntoTheImagesRackAreNotResendsIntoTheOther) {
   auto& peer = cluster_.boot("a1", kContent);
   EXPECT_EQ(cluster_.move(peer, "c1").stats().pages().crossed(), kPages);

@@ -318,6 +318,21 @@ TEST_F(DrainTest, ResendsAreCountedOnlyOnceAbortedMovesHaveWoundDown) {
   });
 }
 
+TEST_F(DrainTest, ACancelledDrainStaysOpenWhileItsPagesAreOnTheirWay) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    racks_->hold_stats = racks_->winding_down = true;
+    co_await update_drain(started, api::UpdateDrain::CANCEL);
+    co_await eventually(
+        [&] { return drain_api().report(started.id()).drain().moves().moving() == 0; });
+    racks_->hold_moves = false;
+    co_await sleep(7500ms);
+    EXPECT_NE(drain_api().report(started.id()).drain().state(), DrainRecord::FINISHED);
+    racks_->hold_stats = false;
+    EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);
+  });
+}
+
 TEST_F(DrainTest, ARefusalMustStandForASecondHoweverOftenThePlanIsMadeAgain) {
   test([&]() -> Task<> {
     co_await racks_->add_guests("r2", 6, kGuest);

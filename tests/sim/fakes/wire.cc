@@ -31,6 +31,17 @@ void count(const std::string& rack, bool inbound, size_t bytes) {
   if (window.bytes > cap_bytes * 0.8) world().seen["an uplink was over 80% full"] = 1;
 }
 
+// Returns when those bytes have left a machine whose link may be slow, or nothing if it drops them.
+// Short packets pass its queue.
+std::optional<Time> queue_on_link(Machine& from, const Machine& to, size_t bytes) {
+  if (bytes < kSegmentSize || &from == &to) return now();
+  if (now() < from.link_is_crowded_until && from.rack != to.rack && !to.rack.empty()) return {};
+  if (from.link_bytes_per_second == 0) return now();
+  const Time begins = std::max(now(), from.link_is_busy_until);
+  if (begins > now() + 100ms) return {};
+  return from.link_is_busy_until = begins + from_seconds(bytes / from.link_bytes_per_second);
+}
+
 }  // namespace
 
 void enforce_cap(uint64_t bits_per_second) {
@@ -90,10 +101,12 @@ void Socket::transmit() {
     if (timeouts_ > 0 && i >= kWindowAfterTimeout) break;
     if (peer_->open_ && peer_->inbox_.size() > kReceiveBuffer) break;
     ++sent_;
-    if (!put_on_wire(segment.encrypted_size)) continue;
+    const std::optional<Time> leaves =
+        queue_on_link(process_.machine, peer_machine(), segment.encrypted_size);
+    if (!leaves || !put_on_wire(segment.encrypted_size)) continue;
     const bool slow = process_.machine.slowness == proto::SLOW_LINK ||
                       peer_machine().slowness == proto::SLOW_LINK;
-    last_arrival_ = std::max(last_arrival_, now() + world().delay(slow ? 5ms : kLatency, 50ms));
+    last_arrival_ = std::max(last_arrival_, *leaves + world().delay(slow ? 5ms : kLatency, 50ms));
     world().at(last_arrival_, nullptr, [=, this] { peer_->arrive(segment, end); });
   }
   retransmit_later();

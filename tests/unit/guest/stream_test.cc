@@ -36,6 +36,12 @@ TEST(StreamFilter, KeepsTheDevicesAndTheLastVersionOfEachSmallPage) {
   }
 }
 
+TEST(StreamFilter, CountsTheSmallPagesThatAreNotZero) {
+  StreamFilter filter(QemuStream::kMemoryBytes);
+  filter.feed(QemuStream::typical());
+  EXPECT_EQ(filter.pages_in_result(), 1);
+}
+
 TEST(StreamFilter, FindsTheStateInWhichQemuFoundTheGuest) {
   for (const std::string state : {"", "running", "guest-panicked"}) {
     QemuStream stream = running().end().close();

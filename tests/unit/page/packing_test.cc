@@ -13,7 +13,9 @@ TEST(Deltas, RebuildAPageFromTheBlocksThatDiffer) {
     for (size_t block = 0; block < 16; ++block) {
       current[block * kDeltaBlock + 17 * block] ^= changed >> block & 1;
     }
-    EXPECT_EQ(blocks_that_differ(as_bytes(current), signature_of(as_bytes(old))), changed);
+    const BlockHasher hasher(1);
+    EXPECT_EQ(hasher.blocks_that_differ(as_bytes(current), hasher.signature_of(as_bytes(old))),
+              changed);
     std::string blocks;
     append_blocks(as_bytes(current), changed, blocks);
     EXPECT_EQ(blocks.size(), size_of(changed));

@@ -127,6 +127,79 @@ TEST(Budgets, LetPriorityAndUrgencyPassALongQueue) {
   EXPECT_EQ(grants.at(1).id, favoured);
 }
 
+// Senders that ask again as soon as they are granted, for ten seconds.
+class Contest {
+ public:
+  struct Sender {
+    std::string rack;
+    AskGrant::Urgency urgency = AskGrant::BULK;
+    int asks = 1;  // at a time
+    bool releases = true;
+    Duration begins{};
+  };
+  static constexpr Duration kLength = 10s;
+
+  Contest(uint64_t cap, const std::vector<Sender>& senders)
+      : granted_(senders.size()), first_wait_(senders.size(), Duration::max()) {
+    budget_.set_cap(cap);
+    std::map<Budget::AskId, size_t> askers;
+    for (Time now = kStart; now < kStart + kLength; now += 1ms) {
+      const auto ask = [&](size_t i) {
+        askers[budget_.ask(kGiB, senders[i].urgency, now, 1, senders[i].rack)] = i;
+      };
+      for (size_t i = 0; i < senders.size(); ++i) {
+        for (int k = 0; now == kStart + senders[i].begins && k < senders[i].asks; ++k) ask(i);
+      }
+      for (const Budget::Grant& grant : budget_.grant(now)) {
+        const size_t i = askers.extract(grant.id).mapped();
+        granted_[i] += grant.bytes;
+        first_wait_[i] = std::min(first_wait_[i], now - kStart - senders[i].begins);
+        if (senders[i].releases) budget_.release(grant.bytes, now, senders[i].rack);
+        ask(i);
+      }
+    }
+  }
+
+  double share(size_t sender) const {
+    return granted_[sender] / (budget_.bytes_per_second() * to_seconds(kLength));
+  }
+  Duration first_wait(size_t sender) const { return first_wait_[sender]; }
+
+ private:
+  Budget budget_;
+  std::vector<uint64_t> granted_;
+  std::vector<Duration> first_wait_;
+};
+
+TEST(Budgets, LeaveARackAShareWhateverAnotherClaimsOrKeeps) {
+  for (const uint64_t cap : {8e6, 1e9}) {
+    for (const auto claim :
+         {AskGrant::BULK, AskGrant::PAUSED, AskGrant::RECOVERY, AskGrant::Urgency(99)}) {
+      for (const bool releases : {true, false}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", cap, static_cast<int>(claim), releases));
+        const Contest::Sender hostile{"hostile", claim, 2000, releases};
+        EXPECT_GT(Contest(cap, {hostile, {.rack = "honest", .begins = 1s}}).share(1), 0.2);
+        const Contest::Sender paused{.rack = "honest", .urgency = AskGrant::PAUSED, .begins = 5s};
+        EXPECT_LT(Contest(cap, {hostile, {"honest"}, paused}).first_wait(2), 40ms);
+      }
+    }
+  }
+}
+
+TEST(Budgets, ServeARecoveryBeforeMovesButAfterAPausedGuest) {
+  for (const uint64_t cap : {4e6, 1e9}) {
+    const Contest::Sender recovery{.urgency = AskGrant::RECOVERY};
+    const Contest with_bulk(cap, {recovery, {.asks = 30}});
+    EXPECT_GT(with_bulk.share(0), 0.8);
+    EXPECT_GT(with_bulk.share(1), 0.1);
+    const Contest with_last_rounds(cap, {recovery, {.urgency = AskGrant::CATCHING_UP, .asks = 30}});
+    EXPECT_GT(with_last_rounds.share(0), 0.45);
+    EXPECT_GT(with_last_rounds.share(1), 0.45);
+    const Contest::Sender paused{.urgency = AskGrant::PAUSED, .begins = 5s};
+    EXPECT_LT(Contest(cap, {recovery, {.asks = 8}, paused}).first_wait(2), 40ms);
+  }
+}
+
 TEST(Budgets, MakeUpForWhatCrossedWithoutAGrant) {
   Budget budget;
   budget.set_cap(80e6);

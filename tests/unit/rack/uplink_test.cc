@@ -130,6 +130,24 @@ TEST_F(UplinkTest, RackWithNoPartInADrainCannotHoldOrBlockTheUplink) {
   for (int i = 0; i < 20; ++i) EXPECT_EQ(await(ask(sender)), kGrant);
 }
 
+TEST_F(UplinkTest, RackThatIsBeingDrainedCannotHoldOrBlockTheUplink) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  uplink_->set_senders({"b", "c"});
+  const net::ConnectionPtr hostile = connect("c1");
+  EXPECT_EQ(await(ask(hostile)), kGrant);
+  for (const Uplink::Direction way : {Uplink::kIn, Uplink::kOut}) {
+    const uint64_t before = uplink_->budget(way).total();
+    proto::ReleaseGrant lie;
+    way == Uplink::kIn ? lie.set_extra(kGiB) : lie.set_returned(kGiB);
+    uplink_->release(lie, hostile);
+    EXPECT_LT(uplink_->budget(way).total() - before, 50 * kGrant);
+  }
+  for (int i = 0; i < 500; ++i) ask(hostile);
+  const net::ConnectionPtr sender = connect("b1");
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(await(ask(sender)), kGrant);
+}
+
 TEST_F(UplinkTest, ReplacedLeaderGrantsNothingOnceItsSuccessorMay) {
   start();
   uplink_->set_cap(1'000'000'000, true);

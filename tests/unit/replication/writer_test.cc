@@ -38,6 +38,26 @@ TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
   for (const size_t host : {0, 1, 2}) EXPECT_EQ(frames_on(host), 5);
 }
 
+TEST_F(Writers, GiveWayToARecoveryHereOrOnTheirMirrorButNotForEver) {
+  start_writer();
+  EXPECT_FALSE(result_of(writer_->give_way_to_recoveries()));
+  for (const size_t host : {1, 0}) {
+    const auto is_over = std::make_shared<bool>();
+    spawn("recovering",
+          hosts_[host].vault.disk().for_recovery([](std::shared_ptr<bool> is_over) -> Task<> {
+            while (!*is_over) co_await sleep(1ms);
+          }(is_over)));
+    // A mirror says so in its replies.
+    for (int tries = 0; !result_of(writer_->give_way_to_recoveries()); ++tries) {
+      ASSERT_LT(tries, 20);
+      append(1, 1);
+      result_of(writer_->sync());
+    }
+    *is_over = true;
+    for (int tries = 0; result_of(writer_->give_way_to_recoveries()); ++tries) ASSERT_LT(tries, 20);
+  }
+}
+
 TEST_F(Writers, GiveANewMirrorTheLogFromItsStart) {
   start_writer();
   for (int i = 0; i < 300; ++i) append(1 + i, 1);

@@ -53,6 +53,21 @@ class Logs : public testing::Test {
   std::shared_ptr<Log> log_ = vault_.log("gang", kLog);
 };
 
+TEST_F(Logs, GiveWayWhileARecoveryIsWritingButNotForEver) {
+  const auto is_over = std::make_shared<bool>();
+  const auto write = [](std::shared_ptr<bool> is_over) -> Task<> {
+    while (!*is_over) co_await sleep(1ms);
+  };
+  spawn("recovering", vault_.disk().write_for_recovery(write(is_over), kMiB));
+  run_until([&] { return vault_.disk().is_recovering(); });
+  const Time began = now();
+  put(0);
+  result_of(log_->flushed());
+  EXPECT_GT(now() - began, 1s);
+  *is_over = true;
+  run_until([&] { return !vault_.disk().is_recovering(); });
+}
+
 TEST_F(Logs, ServeAFrameAtOnceAndAfterARestart) {
   for (const size_t number : {5, 0, 1, 3}) put(number);
   expect_frame(3);

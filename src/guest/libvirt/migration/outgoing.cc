@@ -246,6 +246,7 @@ std::string Outgoing::save_device_state() {
     throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
   }
   has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
+  pages_in_state_ = saved.pages;
   proto::DomainState state;
   state.set_stream(std::move(saved.stream));
   state.set_cookie(std::move(saved.cookie));

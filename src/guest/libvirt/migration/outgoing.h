@@ -32,6 +32,7 @@ class Outgoing final : public Departure {
   std::string save_device_state() override;
   bool writes_after_saving() const override { return true; }
   bool has_full_channel() const override { return has_full_channel_; }
+  size_t pages_in_device_state() const override { return pages_in_state_; }
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
@@ -73,6 +74,7 @@ class Outgoing final : public Departure {
   std::string offered_xml_;
   std::string prepared_cookie_;
   bool has_full_channel_ = false;
+  size_t pages_in_state_ = 0;
   bool is_approaching_ = false;  // the pause, in this attempt
   Time approach_ends_;
   Time next_look_at_disks_;

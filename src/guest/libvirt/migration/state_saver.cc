@@ -196,7 +196,8 @@ StateSaver::State StateSaver::finish() {
     throw explain(error);
   }
   has_performed();
-  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_};
+  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_,
+          filter_.pages_in_result()};
 }
 
 // If Perform had failed first, that is why the stream has ended.

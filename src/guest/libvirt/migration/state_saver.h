@@ -45,6 +45,7 @@ class StateSaver {
     std::string cookie;
     std::string run_state;  // as StreamFilter's
     bool was_held = false;  // or else QEMU had written all of its stream before finish()
+    size_t pages = 0;       // as StreamFilter::pages_in_result()
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 

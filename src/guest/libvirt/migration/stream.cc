@@ -306,6 +306,10 @@ std::string StreamFilter::run_state() const {
   return plain_ascii(word.substr(0, word.find('\0')));
 }
 
+size_t StreamFilter::pages_in_result() const {
+  return std::ranges::count(small_pages_, kPageSize, [](auto& page) { return page.second.size(); });
+}
+
 std::string StreamFilter::result() const {
   check_complete();
   std::string out = header_;

@@ -47,7 +47,8 @@ class StreamFilter {
 
   // At the end of the stream. Both throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
-  std::string result() const;  // the short stream
+  std::string result() const;      // the short stream
+  size_t pages_in_result() const;  // those that are not zero
   // In kComplete: QEMU's word for the state in which it found the guest when it began to save the
   // devices, such as "running" or "paused". The oldest machine types leave those two out.
   std::string run_state() const;

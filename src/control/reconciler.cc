@@ -107,6 +107,7 @@ void Reconciler::step_drains(const Changes& changes) {
   const Names& open = cluster.records.open_drains();
   std::erase_if(drains_, [&](const auto& entry) {
     if (open.contains(entry.first)) return false;
+    entry.second->withdraw_orders();
     entry.second->reclaim_space();
     cluster.replica_racks.erase(entry.first);
     return true;

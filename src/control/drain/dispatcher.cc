@@ -317,6 +317,12 @@ void Dispatcher::withdraw(LeavingGuest& entry) {
   state_.set_stage(entry, Stage::kWaiting);
 }
 
+void Dispatcher::withdraw_all() {
+  for (auto& [name, entry] : state_.guests) {
+    if (entry.stage == Stage::kOrdered) withdraw(entry);
+  }
+}
+
 void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
   // A drain that moves nothing must not keep lost guests down with its cap.
   const bool is_idle = state_.record.state() == proto::DrainRecord::PAUSED && !state_.has_moves() &&

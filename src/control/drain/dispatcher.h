@@ -14,6 +14,7 @@ class Dispatcher {
   // Changes a guest's destination to another host of the same rack that has the memory for it. An
   // open move is redirected. Returns false if that cannot be done now.
   bool send_to(LeavingGuest& entry, const std::string& host);
+  void withdraw_all();
   void add_specs(std::map<std::string, RackSpec>& specs) const;
   // Whether an order may still be carried out that was given before its group's rules changed.
   bool may_act_on_old_rules() const;

@@ -18,6 +18,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void add_specs(std::map<std::string, RackSpec>& specs) const { dispatcher_.add_specs(specs); }
   void add_reservations(OtherDrains& others) const;
   void reclaim_space() const;  // once it has finished
+  // A drain that has finished has none. One whose record is unreadable may go on when it is
+  // repaired.
+  void withdraw_orders() { dispatcher_.withdraw_all(); }
 
   api::Drain progress(const proto::DrainRecord& current) const {
     return progress_of(state_, current);

@@ -150,12 +150,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
-  if (record->definition().has_libvirt()) {
-    // That one's note of arrival must not be replaced.
-    if (guests_.domain(record->definition().libvirt().uuid()))
-      throw Error(Error::kConflict, "the destination has the same domain as another guest");
-    domains_->note_arrival(record->definition().libvirt(), instance);
-  }
+  if (record->definition().has_libvirt())
+    co_await domains_->note_arrival(record->definition().libvirt(), instance);
   proto::GuestDefinition definition = record->definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record->owner());
   const auto local_guest =

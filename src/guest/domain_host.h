@@ -56,6 +56,9 @@ class DomainHost {
   // domain as `saved` says, so it undefines one that is to be transient.
   virtual std::string define(const std::string& uuid, const proto::SavedDomain& saved) = 0;
   virtual std::string undefine(const std::string& uuid) = 0;
+  // Adds the autostart and the checkpoints of `saved` to a definition that is here already. Returns
+  // false, and does nothing, if there is none.
+  virtual bool complete(const std::string& uuid, const proto::SavedDomain& saved) = 0;
   // Only keeps those, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
   // empty text if the definition must be left to undefine().
   virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }

@@ -161,6 +161,20 @@ def test_a_domain_that_others_ran_does_not_go_back_though_libvirtd_missed_its_en
     assert boots(lab, "web") == 2
 
 
+def test_an_edit_of_a_domain_whose_definition_has_yet_to_follow_it_stands(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    drain, _, destination = kill_daemon_after_finish(lab, fleet, "web")
+    xml = fleet.domain(destination, "web").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    edited = fleet.connection(destination).defineXML(
+        xml.replace("</name>", "</name><title>new</title>")
+    )
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.copies("web") == {destination: Copy("running", True, True)}
+    assert "<title>new</title>" in edited.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+
+
 def test_a_domain_that_a_restarted_daemon_cannot_resume_goes_back(lab):
     fleet = Fleet(lab)
     with open(with_disk(lab, fleet, "db")) as holder:

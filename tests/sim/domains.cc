@@ -187,7 +187,10 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     domain.wish = qemu.running ? Wish::kSuspended : Wish::kRunning;
     qemu.running ? static_cast<void>(qemu.running = false) : run_domain(qemu);
   } else if (action == 2 && !is_moving) {
-    domain.definition = {domain.definition.version + 1, !domain.managed && world().one_in(2)};
+    // Nobody can switch off an autostart that has yet to arrive.
+    const bool is_unseen = domain.definition.autostart && !libvirt.definitions.contains(uuid);
+    domain.definition = {domain.definition.version + 1,
+                         (!domain.managed && world().one_in(2)) || is_unseen};
     libvirt.define(uuid, domain.definition);
   } else if (action == 3 && !qemu.migrating) {
     migrate(domain, qemu, any_host());

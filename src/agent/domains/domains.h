@@ -38,9 +38,7 @@ class Domains {
   void note_move_ended(uint64_t move) { hooks_.note_ended(move); }
 
   // For the destination of a move, before it starts the instance: see DomainNotes::arrival().
-  void note_arrival(const proto::LibvirtDomain& domain, InstanceId instance) {
-    notes_.set_arrival(domain.uuid(), instance);
-  }
+  Task<> note_arrival(proto::LibvirtDomain domain, InstanceId instance);
   bool has_arrived(const guest::LocalGuest& instance) const {
     return notes_.arrival(instance.definition().libvirt().uuid()) == instance.instance();
   }

@@ -104,13 +104,19 @@ uint64_t DomainNotes::arrival(const std::string& uuid) const {
   return instance_in(permits_dir_ / (uuid + ".arrival"));
 }
 
-void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const {
+void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant) const {
   const Path file = permits_dir_ / (uuid + ".arrival");
+  fs::remove(permits_dir_ / (uuid + ".vacant"));
+  if (is_vacant) replace_unsynced_file(permits_dir_ / (uuid + ".vacant"), std::to_string(instance));
   fs::remove(permits_dir_ / (uuid + ".finishing"));  // which an arrival writes before Finish
   if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
   fs::remove(file);
   fs::remove(permits_dir_ / (uuid + ".resumable"));
   fs::remove(permits_dir_ / (uuid + ".unfinished"));
+}
+
+bool DomainNotes::was_vacant(const std::string& uuid, uint64_t instance) const {
+  return instance_in(permits_dir_ / (uuid + ".vacant")) == instance;
 }
 
 bool DomainNotes::was_resumable(const std::string& uuid, uint64_t instance) const {

@@ -60,7 +60,9 @@ class DomainNotes {
   // The last instance that a move has brought in this boot, or 0. There need be no note. Only this
   // shows that an instance without a note is Gangway's to define or to destroy.
   uint64_t arrival(const std::string& uuid) const;
-  void set_arrival(const std::string& uuid, uint64_t instance) const;
+  void set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant = false) const;
+  // Whether this host had no definition of the domain as that instance came.
+  bool was_vacant(const std::string& uuid, uint64_t instance) const;
   // For an arrival that has ended: whether anybody could have resumed it, if the daemon was down.
   // Once Finish has been called that is so, unless libvirt's hook saw it end inside its job.
   bool was_resumable(const std::string& uuid, uint64_t instance) const;

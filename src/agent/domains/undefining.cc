@@ -1,4 +1,4 @@
-// How the DomainReconciler removes the definition of a domain that has left.
+// How the DomainReconciler replaces a definition, and removes that of a domain that has left.
 #include "agent/domains/reconciler.h"
 #include "agent/domains/rules.h"
 
@@ -66,6 +66,42 @@ bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,
   const bool is_known = known.first_instance == note.first_instance() && known.stamp == stamp;
   // With no instance in the note, Gangway was writing the definition itself.
   return stamp != 0 && !is_known && note.instance() != 0;
+}
+
+Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
+                                            const proto::SavedDomain& saved) {
+  const std::string& uuid = record.definition().libvirt().uuid();
+  // An arriving domain is transient until now, and others may have defined it meanwhile. Theirs is
+  // the newer definition.
+  const bool was_vacant = notes_.was_vacant(uuid, record.instance());
+  // Another host has chosen that size, and libvirt would start it without looking at the room.
+  const uint64_t room = record.definition().memory_bytes() + guests_.room();
+  bool was_defined = false;
+  bool is_disarmed = false;
+  std::string kept;
+  co_await libvirt_.run([&](DomainHost& host) {
+    was_defined = was_vacant && host.complete(uuid, saved);
+    if (!was_defined) kept = host.define(uuid, saved);
+    is_disarmed = saved.autostart() && host.clear_autostart_above(uuid, room);
+    // The ledger has yet to hear of theirs, so no stamp matches.
+    const uint64_t stamp =
+        was_defined ? 0 : host.stamps_of_active(record.definition().libvirt()).definition;
+    notes_.set_stamp(uuid, {record.first_instance(), record.instance(), stamp});
+  });
+  if (was_defined) {
+    notices_.add(record.definition().name(), "kept",
+                 "it was defined here as it arrived, and keeps that definition; its source keeps a "
+                 "copy of the earlier one");
+  }
+  if (!kept.empty()) {
+    notices_.add(record.definition().name(), saved.persistent() ? "redefined" : "undefined",
+                 "it has come here with its own definition; this host's earlier one is in " + kept);
+  }
+  if (is_disarmed) {
+    notices_.add(record.definition().name(), "kept",
+                 "it has no autostart now, since its next boot would take more memory than this "
+                 "host has left");
+  }
 }
 
 Task<> DomainReconciler::undefine(std::string guest, std::string uuid) {

@@ -218,6 +218,11 @@ class Host final : public DomainHost {
         });
   }
 
+  bool complete(const std::string& uuid, const proto::SavedDomain& saved) override {
+    return connection_.call("defining a domain", uuid,
+                            [=](virConnectPtr to) { return complete_definition(to, uuid, saved); });
+  }
+
   std::string undefine(const std::string& uuid) override {
     return connection_.call("undefining a domain", uuid,
                             [=](virConnectPtr to) { return replace_definition(to, uuid, "", {}); });

@@ -181,6 +181,11 @@ class Host : public guest::DomainHost {
       answering(machine_).define(uuid, {std::stoi(saved.xml()), saved.autostart()});
     return kept;
   }
+  bool complete(const std::string& uuid, const proto::SavedDomain& saved) override {
+    if (!answering(machine_).definitions.contains(uuid)) return false;
+    if (saved.autostart()) libvirtd(machine_).define(uuid, {definitions()[uuid].version, true});
+    return true;
+  }
   std::string undefine(const std::string& uuid) override {
     return definitions().erase(uuid) != 0 ? "a folder" : "";
   }

@@ -213,4 +213,18 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
   return kept;
 }
 
+bool complete_definition(virConnectPtr connection, const std::string& uuid,
+                         const proto::SavedDomain& saved) {
+  const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
+  const DomainHandle domain = find_domain(connection, uuid);
+  if (!domain || check(virDomainIsPersistent(domain.get())) == 0) return false;
+  if (saved.autostart()) check(virDomainSetAutostart(domain.get(), 1));
+  sync_definitions();
+  for (const std::string& checkpoint : checkpoints) {
+    virDomainCheckpointFree(check(virDomainCheckpointCreateXML(
+        domain.get(), checkpoint.c_str(), VIR_DOMAIN_CHECKPOINT_CREATE_REDEFINE)));
+  }
+  return true;
+}
+
 }  // namespace gangway::guest::libvirt

@@ -25,5 +25,7 @@ std::string prepare_to_undefine(const DomainHandle& domain,
 // been checked, and is empty if the domain is to have no definition.
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,
                                const std::string& xml, const proto::SavedDomain& saved);
+bool complete_definition(virConnectPtr connection, const std::string& uuid,
+                         const proto::SavedDomain& saved);  // as DomainHost::complete()
 
 }  // namespace gangway::guest::libvirt

@@ -42,3 +42,10 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **The check after the handover is left out after a full read, so a device's write to the paused guest goes unseen.** It is made after every pause.
 - **Another process writes to shared memory at the destination.** Such memory is read in full before the load, and again after it if the process has a second way in. A later write would reach the running guest just as well, with no move.
   The same holds for a bit that flips after its check. [guarantees.md](../docs/guarantees.md#1-byte-for-byte) names both.
+
+## A host that has been taken over
+
+- **`<nvram template='/dev/urandom'>` is copied until the disk is full.** A template under `/dev/` is refused (`is_known` in `guest/libvirt/definition/access.cc`).
+- **After a CDATA section in `<nvram>`, root removes a path that was never checked.** The check and the removal both take all of the element's text.
+- **Long refusals make a drain's summary too large for the store.** Their number and their bytes are both bounded (`control/drain/progress.cc`).
+- **The control units can dump the vault's keys.** All three units have `LimitCORE=0`.

@@ -11,7 +11,8 @@ extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t)
 namespace gangway::net {
 namespace {
 
-constexpr Duration kFloodLingers = 30s;  // its calls go on waiting after their connections closed
+constexpr Duration kFloodLingers = 30s;    // its calls go on waiting after their connections closed
+constexpr Duration kShortForCertain = 3s;  // a flood is noticed far sooner
 constexpr Duration kRevocationCheck = 2s;
 
 // Gives freed memory back to the kernel, so that it is not taken for memory in use.
@@ -63,12 +64,15 @@ bool Peers::is_over_memory_limit() {
 }
 
 bool Peers::is_short_of_memory() {
-  if (now() < flooded_until_ || !is_over_memory_limit()) return false;
+  const std::optional<Time> since = std::exchange(short_since_, std::nullopt);
+  const bool was_short_before = since && flood_began_ > *since + kShortForCertain;
+  if ((now() < flooded_until_ && !was_short_before) || !is_over_memory_limit()) return false;
   size_t held = 0;
   for (const auto& [name, weak] : connections_) {
     if (const ConnectionPtr connection = weak.lock()) held += connection->held_bytes();
   }
-  return private_memory_bytes() > memory_limit_ + held;
+  if (private_memory_bytes() > memory_limit_ + held) short_since_ = since.value_or(now());
+  return short_since_.has_value();
 }
 
 void Peers::check_memory(Connection& latest) {
@@ -85,7 +89,10 @@ void Peers::check_memory(Connection& latest) {
     const size_t sum = held[name] += connection->held_bytes();
     if (sum > max) std::tie(max, culprit) = std::pair(sum, name);
   }
-  if (held[culprit] > memory_limit_ / 8) flooded_until_ = now() + kFloodLingers;
+  if (held[culprit] > memory_limit_ / 8) {
+    if (now() >= flooded_until_) flood_began_ = now();
+    flooded_until_ = now() + kFloodLingers;
+  }
   std::vector<ConnectionPtr> open = open_connections();
   std::erase_if(open, [&](const ConnectionPtr& each) { return each->peer().name != culprit; });
   if (open.empty()) return;

@@ -20,7 +20,8 @@ class Peers {
   // hosts, so that moves can always be decided.
   void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
   // Whether the daemon is over that limit by its own needs. What a flooding host has put there does
-  // not count, or that host could have this one taken for unfit.
+  // not count, or that host could have this one taken for unfit. But a flood does not excuse a
+  // daemon that was short of memory before it began.
   bool is_short_of_memory();
 
   // Closes the connections of revoked certificates as they come to be so. Never returns.
@@ -38,7 +39,9 @@ class Peers {
   std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
   uint64_t memory_limit_ = UINT64_MAX;
   Time next_trim_;
+  Time flood_began_;
   Time flooded_until_;
+  std::optional<Time> short_since_;
 };
 
 // What this process holds by itself, without files and guests' memory that it maps.

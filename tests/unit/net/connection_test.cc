@@ -192,6 +192,22 @@ TEST_F(Connections, BlameNoHonestHostForMemoryThatAClosedConnectionsCallsStillHo
   run_until([&] { return abandoned == nullptr; });
 }
 
+TEST_F(Connections, AFloodExcusesNoDaemonThatWasShortOfMemoryBefore) {
+  server_.peers().limit_memory(1);
+  EXPECT_TRUE(server_.peers().is_short_of_memory());
+  result_of(sleep(3100ms));
+  EXPECT_TRUE(server_.peers().is_short_of_memory());
+
+  const ConnectionPtr hostile = dial(loopback_.join({"hostile", Role::kHost, "r1"}));
+  EXPECT_THROW(result_of(hostile->call<BeginMove>(numbered(1))), Error);
+  EXPECT_TRUE(server_.peers().is_short_of_memory());
+
+  server_.peers().limit_memory(UINT64_MAX - 1);
+  EXPECT_FALSE(server_.peers().is_short_of_memory());
+  server_.peers().limit_memory(1);
+  EXPECT_FALSE(server_.peers().is_short_of_memory());  // this time it may be the flood
+}
+
 TEST_F(Connections, TakeNoLaneFromAnotherHostAndAreNotTheirOwn) {
   const ConnectionPtr connection = dial(client_);
   proto::AllowLanes allow;

@@ -6,4 +6,4 @@ Cause: hostile. State: partly fixed.
 **The fix.** Before a domain comes from another host, what it would find on this host's own disk is moved to `/var/lib/libvirt/gangway/left`. On shared storage, its author must [show that it can reach them](domain-uses-storage-that-its-host-lacks.md).
 It costs about 0.5 MB each time that a UEFI domain returns to a host. `gangway vm reboot` on another host no longer finds the state of an earlier stay there.
 **What is left.** State behind a link or a mount of its own is not moved, since the guest may be using it from another host.
-**The test.** `tests/e2e/test_hostile_claims.py::test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names`
+**The test.** `tests/e2e/test_hostile_claims.py::test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names`. For what is left, `tests/defects/hostile/domain_inherits_a_tpm_behind_a_link.py`.

@@ -5,4 +5,4 @@ Cause: hostile. State: partly fixed.
 **What caused it.** Every flood excused the daemon for 30 s, so that [a flood cannot push it out](flood-pushes-a-host-out-of-its-rack.md).
 **The fix.** A flood excuses no daemon that was short of memory for 3 s before it began.
 **What is left.** A daemon whose own needs pass the limit *during* a flood stays until 30 s after that has ended. It cannot tell whose the memory is. Its log names the host, and revoking that ends it.
-**The test.** `Connections.AFloodExcusesNoDaemonThatWasShortOfMemoryBefore`
+**The test.** `Connections.AFloodExcusesNoDaemonThatWasShortOfMemoryBefore`. For what is left, `tests/defects/hostile/flood_keeps_a_daemon_in_its_rack.py`.

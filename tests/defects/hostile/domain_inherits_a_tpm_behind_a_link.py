@@ -1,0 +1,47 @@
+"""A host's directory of TPMs is a link to another local disk. A domain that is drained there with
+the UUID of one that has left finds that one's state.
+"""
+
+# Open: a domain gets a departed domain's TPM if libvirt's directory for it is a link
+
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from domains import Fleet
+from harness import Lab
+
+HOSTILE, VICTIM = "r01-h01", "r02-h01"
+
+
+def case(lab):
+    fleet = Fleet(lab)
+    fleet.configure(["r02-h02"], "guests", libvirt_uri="")
+    uuid = fleet.start(HOSTILE, "heir").UUIDString()
+    left = lab.folder / "tpms" / uuid
+    left.mkdir(parents=True)
+    own = lab.layout.host(VICTIM).libvirt / "lib/libvirt/swtpm"
+    shutil.rmtree(own, ignore_errors=True)
+    own.symlink_to(left.parent)
+    fleet.wait_until_listed({"heir": HOSTILE})
+    fleet.drain("r01")
+    print("DEFECT: libvirt would give it that state" if left.exists() else "OK: it was set aside")
+    return int(left.exists())
+
+
+def main():
+    lab = Lab(Path(tempfile.mkdtemp(prefix="gangway-defect-", dir="/var/tmp")))
+    try:
+        return case(lab)
+    finally:
+        lab.down()
+        shutil.rmtree(lab.folder, ignore_errors=True)
+
+
+try:
+    status = main()
+except Exception as error:
+    print(f"could not set the case up: {error!r}")
+    status = 2
+sys.exit(status)

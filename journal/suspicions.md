@@ -49,3 +49,13 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **After a CDATA section in `<nvram>`, root removes a path that was never checked.** The check and the removal both take all of the element's text.
 - **Long refusals make a drain's summary too large for the store.** Their number and their bytes are both bounded (`control/drain/progress.cc`).
 - **The control units can dump the vault's keys.** All three units have `LimitCORE=0`.
+## The store and the vault
+
+- **A member that has rejoined from a snapshot has a log that the supervisors misread.** It does not: such members restart the store after a blackout, and one starts it alone with its last write (`MembersThatRejoinedFromASnapshotRestartTheStore`).
+- **A hung disk under etcd's leader stops the store.** With that disk frozen, another member was elected, a drain ended in 3 s, and `gangway status` named the member. It served again after the thaw.
+- **A slow leader hands over after 3.2 s, not 2.** That was seen through `gangway status`, whose own reads wait for the slow disk. A follower, asked directly, knew the new leader after 1.7 to 1.9 s in four tries of four.
+- **A new store is made when every disk is empty.** Nothing is then left to protect on those disks. Hosts dispute that store, no log is deleted for it, and the real disks are kept when they return
+  (`test_an_empty_store_costs_no_image_and_hosts_return_to_the_real_one`, `KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident`).
+- **The vault's 10 s for a hung disk include the wait for a thread.** A call waits only while 32 others are with the same disk, so the disk is 10 s behind either way. The verdict aborts moves and adds replicas, but deletes nothing.
+  The same time, wait included, doubles the limit once that call has finished.
+- **Only editing the store clears a broken promise, and a hostile host can report one.** It makes pauses read more, never less, and `--max-pause` still holds. The record names the host, and operations.md says when to remove it.

@@ -62,6 +62,10 @@ Task<> ReadPermit::ask_ledger(const std::string& reader) {
   throw Error(Error::kDenied, "the ledger does not name {} for that image", reader);
 }
 
+bool ReadPermit::is_counted_as_whole() const {
+  return image_ && has(image_->hosts(), member_.name());
+}
+
 Task<> ReadPermit::require(Extent extent) {
   if (frames_.contains(extent)) co_return;
   const Semaphore::Permit pass = co_await working_.acquire();

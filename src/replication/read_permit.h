@@ -23,6 +23,7 @@ class ReadPermit {
   Task<> require(Extent extent);
   // Whether the ledger has the reader restore the guest, or make a replica.
   bool is_for_recovery() const { return is_for_recovery_; }
+  bool is_counted_as_whole() const;  // this host's own replica of the image
 
  private:
   bool is_for(const std::string& gang, LogId log, uint64_t manifest) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/pool.h"
 #include "ledger/rules/proofs.h"
 #include "rack/pacer.h"
 #include "replication/read_permit.h"
@@ -13,6 +14,9 @@ using net::Allow;
 using net::Call;
 
 constexpr size_t kMaxPagesInRead = 1024;
+// Two holders that lack the same frame would otherwise keep each other checking, and so could a
+// hostile reader.
+constexpr Duration kBetweenChecks = 10min;
 
 // An export makes many calls about one image.
 struct OpenImage {
@@ -56,11 +60,30 @@ Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vaul
   co_return image;
 }
 
+// Reads a frame for another host, which checks it too. If it is bad, this host checks its own
+// images.
+Task<Buffer> read_and_check(Vault& vault, std::shared_ptr<Log> log, Extent extent,
+                            Time& next_check) {
+  Buffer bytes;
+  const auto unread = co_await try_await(log->read_unchecked(extent), bytes);
+  std::optional<Error> error = unread;
+  const vault::LogKey key = log->key();
+  const auto check = [&] { Frame::check(key, bytes); };
+  if (!error && key.cipher) error = co_await try_await(compute().run(check));
+  if (error && error->kind() == Error::kCorrupt && now() >= next_check) {
+    next_check = now() + kBetweenChecks;
+    vault.note_damage();
+  }
+  if (unread) throw Error(*unread);
+  co_return bytes;
+}
+
 }  // namespace
 
 void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   net::Router& router = member.network().router();
   const auto reading = std::make_shared<Semaphore>(16);
+  const auto next_check = std::make_shared<Time>(Time::min());
 
   router.on<proto::PutFrame>(
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::FramePut> {
@@ -94,14 +117,19 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   });
 
   router.on<proto::GetFrame>(
-      Allow::kHosts, [&, reading](auto& request, Call& call) -> Task<proto::Done> {
+      Allow::kHosts, [&, reading, next_check](auto& request, Call& call) -> Task<proto::Done> {
         const auto permit = co_await ReadPermit::get(vault, member, *call.connection, request);
         const auto log = vault.find(request.gang(), request.log());
         const Extent extent{request.extent()};
+        const bool should_be_here = permit && permit->is_counted_as_whole();
         Buffer frame;
         const auto read = [&]() -> Task<> {
           const Semaphore::Permit turn = co_await reading->acquire();
-          frame = co_await log->read_unchecked(extent);
+          if (should_be_here) {
+            frame = co_await read_and_check(vault, log, extent, *next_check);
+          } else {
+            frame = co_await log->read_unchecked(extent);
+          }
         };
         const bool is_recovery = permit && permit->is_for_recovery();
         co_await (is_recovery ? vault.disk().for_recovery(read()) : read());

@@ -77,13 +77,17 @@ def test_one_other_fact_takes_the_excuse_away(name):
     assert objections(**NEAR_MISSES[name]) == ["A4 E15"]
 
 
-def leftovers(fault="kill-libvirtd", struck="a", at=1.5, ok=False, state="shut off", moves=()):
+def leftovers(
+    fault="kill-libvirtd", struck="a", at=1.5, ok=False, state="shut off", moves=(), stayed=False
+):
     """`virsh migrate` took the domain from a to b, from 1 s to 2 s, and a still defines it."""
     act = dict(domain="d", host="a", verb="migrate", what="place", begin=1, end=2, ok=ok)
     copies = {"a": dict(state=state, persistent=True), "b": dict(state="running", persistent=True)}
     rest = dict(at=9, vms=[], settled=False, libvirt={"d": dict(copies=copies)})
     faults = [dict(do=fault, hosts=[struck], begin=at, end=5)]
-    facts = dict(acts=[act], rests=[rest], domains={"d": {}}, own_faults=faults)
+    at_home = {"a": dict(state="running", persistent=True)}
+    rests = [dict(rest, at=6, libvirt={"d": dict(copies=at_home)})] * stayed + [rest]
+    facts = dict(acts=[act], rests=rests, domains={"d": {}}, own_faults=faults)
     story = Story(dict(facts, racks={}, calls=[], lab=[], logs={}))
     for n, (source, destination) in enumerate(moves):
         story.moves[n] = SimpleNamespace(
@@ -105,6 +109,7 @@ def test_a_definition_that_an_interrupted_virsh_has_left_is_excused():
         dict(at=3),
         dict(ok=True),
         dict(state="paused"),
+        dict(stayed=True),
         dict(moves=[("a", "b")]),
         dict(moves=[("b", "a")]),
     ],

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -40,7 +41,7 @@ def await_marks(lab):
         wait_for((Path(lab.hosts()[host]["data_dir"]) / "store-mark").exists)
 
 
-def exchange_store(lab, save_as, put_back=None, also_off=()):
+def exchange_store(lab, save_as, put_back=None, also_off=(), meanwhile=lambda: None):
     """With no `put_back`, the control hosts come up on empty disks."""
     for target in [*also_off, *CONTROL]:
         lab.command("strike", "power-loss", target)
@@ -50,6 +51,7 @@ def exchange_store(lab, save_as, put_back=None, also_off=()):
         shutil.rmtree(store)
         if put_back:
             shutil.copytree(lab.folder / put_back / name, store)
+    meanwhile()
     lab.command("undo")
 
 
@@ -144,6 +146,38 @@ def test_a_host_that_has_lost_its_disk_ends_no_guest_for_a_store_that_others_dis
     lab.command("undo")
     wait_for(lambda: "disputed by other hosts" in log.read_text() or not mappings.exists())
     assert mappings.read_text()
+
+
+@pytest.mark.long
+def test_a_backup_restarts_no_guest_on_a_host_with_an_old_mark_before_others_could_dispute_it(lab):
+    lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
+    await_marks(lab)
+    disk = Path(lab.hosts()["r01-h01"]["data_dir"])
+    old_mark = (disk / "store-mark").read_bytes()
+    exchange_store(lab, save_as="backup", put_back="backup")
+    lab.drain("r01")
+    await_marks(lab)
+    before, store_returns = lab.log("web-0001"), []
+
+    def as_if_it_had_been_off_since_the_backup():
+        (disk / "store-mark").write_bytes(old_mark)
+        (disk / "epochs").unlink(missing_ok=True)
+        store_returns.append(time.monotonic())
+
+    late = [lab.hosts()[host]["pid"] for host in DESTINATIONS]
+    for pid in late:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        exchange_store(lab, "real", "backup", ["r01-h01"], as_if_it_had_been_off_since_the_backup)
+        while True:
+            log = lab.log("web-0001")
+            if time.monotonic() > store_returns[0] + 8:  # the others have that long
+                break
+            assert [line["event"] for line in log[len(before) :]] == []
+            time.sleep(0.1)
+    finally:
+        for pid in late:
+            os.kill(pid, signal.SIGCONT)
 
 
 @pytest.mark.long

@@ -29,6 +29,11 @@ Path file_of(const Path& directory, uint64_t move) {
   return directory / fmt::format("{:016x}", move);
 }
 
+void remove_note(const Path& note) {
+  std::error_code ignored;
+  fs::remove(note, ignored);
+}
+
 }  // namespace
 
 MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
@@ -69,7 +74,7 @@ Task<std::string> MoveHooks::before_move(proto::MoveOrder order, proto::LibvirtD
   move.set_uuid(domain.uuid());
   co_await ended_.until([&] { return !has(pending(), move.guest()); });
   if (!settings_.after_move.empty()) {
-    co_await blocking().run([&] { write_note(move); });
+    co_await write_note(move);
     pending_[move.id()] = move;
   }
   if (settings_.before_move.empty()) co_return "";
@@ -107,11 +112,14 @@ Task<> MoveHooks::after_move(proto::HookedMove move) {
   const Semaphore::Permit permit = co_await running_.acquire();
   const CommandResult result = co_await blocking().run([&] {
     CommandResult ran = run_command(settings_.after_move, environment, settings_.timeout);
-    std::error_code ignored;
-    fs::remove(file_of(directory_, move.id()), ignored);
-    fs::remove(file_of(spare_directory_, move.id()), ignored);
+    remove_note(file_of(spare_directory_, move.id()));
     return ran;
   });
+  // A note that stays makes the next daemon run the hook once more.
+  const std::function<void()> remove = [note = file_of(directory_, move.id())] {
+    remove_note(note);
+  };
+  co_await try_await(on_disk(remove));
   pending_.erase(move.id());
   ended_.notify();
   if (result.status == 0) co_return;
@@ -127,14 +135,23 @@ std::vector<std::string> MoveHooks::pending() const {
 }
 
 // A host whose disk has died is one that must be drained.
-void MoveHooks::write_note(const proto::HookedMove& move) const {
-  try {
-    replace_file(file_of(directory_, move.id()), move.SerializeAsString());
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("the after_move hook will not run if this host restarts first: {}: guest={}",
-                 error.what(), move.guest());
-    replace_unsynced_file(file_of(spare_directory_, move.id()), move.SerializeAsString());
-  }
+Task<> MoveHooks::write_note(proto::HookedMove move) {
+  const std::string text = move.SerializeAsString();
+  const std::function<void()> write = [note = file_of(directory_, move.id()), text] {
+    replace_file(note, text);
+  };
+  const auto error = co_await try_await(on_disk(write));
+  if (!error) co_return;
+  spdlog::warn("the after_move hook may not run if this host restarts first: {}: guest={}",
+               error->what(), move.guest());
+  co_await blocking().run(
+      [&] { replace_unsynced_file(file_of(spare_directory_, move.id()), text); });
+}
+
+Task<> MoveHooks::on_disk(std::function<void()> work) {
+  return disk_->unless_hung(vault::Disk::kWrite, [this, work = std::move(work)] {
+    return disk_->run(vault::Disk::kWrite, work);
+  });
 }
 
 }  // namespace gangway::agent

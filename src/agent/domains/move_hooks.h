@@ -4,6 +4,7 @@
 
 #include "ledger/client/fenced_client.h"
 #include "proto/rack.pb.h"
+#include "vault/disk.h"
 
 namespace gangway::agent {
 
@@ -19,7 +20,7 @@ struct HookSettings {
 //
 // Each attempt has a file in data_dir until its second hook has run. So that hook runs at least
 // once for every run of the first, even if the daemon or the host restarts in between. If
-// data_dir takes no file, it goes to run_dir, where it outlasts only the daemon.
+// data_dir takes no file, or hangs, it goes to run_dir, where it outlasts only the daemon.
 class MoveHooks {
  public:
   MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
@@ -34,12 +35,14 @@ class MoveHooks {
 
  private:
   Task<> after_move(proto::HookedMove move);
-  void write_note(const proto::HookedMove& move) const;
+  Task<> write_note(proto::HookedMove move);
+  Task<> on_disk(std::function<void()> work);  // which may go on after this has thrown
 
   const HookSettings settings_;
   const Path directory_;
   const Path spare_directory_;
   ledger::FencedLedgerClient& ledger_;
+  const std::shared_ptr<vault::Disk> disk_ = std::make_shared<vault::Disk>();  // of `directory_`
   std::map<uint64_t, proto::HookedMove> pending_;
   CondVar ended_;         // one guest's hooks run in order
   Semaphore running_{8};  // each takes one of the threads that the disks use too

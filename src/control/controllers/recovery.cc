@@ -288,9 +288,8 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   if (host.empty() && guest.definition().has_libvirt())
     return wait_for(name, guest, awaited_host(cluster_, guest));
   if (host.empty()) return wait_for(name, guest, "an uncordoned host with room for it");
-  if (cluster_.ledger.hosts.find(host)->unmarked() && ledger::is_on_probation(cluster_.ledger)) {
-    return kLookAgain;
-  }
+  // A host that was off or wiped cannot tell a backup, by which a guest that runs may seem lost.
+  if (ledger::is_on_probation(cluster_.ledger)) return kLookAgain;
 
   std::optional<Event> event;
   if (guest.restart().failure().empty()) {

@@ -1,13 +1,20 @@
 #include "etcd/supervisor/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include "etcd/gateway.h"
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
+#include "etcd/supervisor/recovery_plan.h"
 
 namespace gangway::etcd {
 namespace {
 
 const char* const kTurnKey = "/gangway/store/rejoining";  // its value is a member's name
+// A supervisor removes its member only this soon after it has renewed its turn. Another takes that
+// turn much later, so that the two never act at once.
+constexpr Duration kTurnLasts = 7s;
+constexpr Duration kTurnLapses = 20s;
 
 bool is_at(const Json& entry, const std::string& client_address) {
   return entry.value("peerURLs", Json()) == Json::array({peer_url(client_address)});
@@ -63,7 +70,52 @@ Task<Json> Membership::entry_of(std::string name) {
   co_return Json();
 }
 
-Task<Members> Membership::replace() {
+// This write also puts all that the old member ever acknowledged on a majority without it.
+Task<> Membership::take_turn(const std::set<std::string>& answering) {
+  Transaction take = look_at_turn();
+  take.writes[kTurnKey] = settings_.name;
+  Outcome outcome = co_await all_.transact(take);
+  if (outcome.succeeded) co_return;
+  const Entry turn = outcome.found[kTurnKey];
+  if (turn.value != settings_.name) {
+    if (std::exchange(idle_turn_, turn.revision) != turn.revision || answering.contains(turn.value))
+      idle_since_ = now();
+    if (now() < idle_since_ + kTurnLapses)
+      throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.value);
+    spdlog::warn("{} has fallen silent while it was rejoining, and loses its turn", turn.value);
+  }
+  take.expect[kTurnKey] = turn.revision;
+  outcome = co_await all_.transact(take);
+  // A second copy of the request finds what the first has written.
+  if (!outcome.succeeded && outcome.found[kTurnKey].value != settings_.name)
+    throw Error(Error::kConflict, "another member has taken the turn to rejoin");
+}
+
+// A member that has lost its turn gets its seat back, under an id that no disk has. It is then like
+// any member that is down, and a write still needs a majority of them all.
+Task<> Membership::undo_others_rejoin() {
+  const Json listed = co_await entries();
+  Members unseated = settings_.members;
+  unseated.erase(settings_.name);
+  size_t voters = 0;
+  for (const Json& entry : listed) {
+    if (!entry.value("isLearner", false)) {
+      ++voters;
+      std::erase_if(unseated, [&](const auto& member) { return is_at(entry, member.second); });
+    } else if (!is_at(entry, settings_.members.at(settings_.name))) {
+      co_await all_.call("/v3/cluster/member/remove", Json{{"ID", entry.at("ID")}}.dump());
+    }
+  }
+  // A store that one member has started alone is short of more, and could not spare the vote.
+  if (unseated.empty() || majority_of(voters + 1) != majority_of(voters) ||
+      voters + 1 != settings_.members.size()) {
+    co_return;
+  }
+  const Json seat = {{"peerURLs", {peer_url(unseated.begin()->second)}}};
+  co_await all_.call("/v3/cluster/member/add", seat.dump());
+}
+
+Task<Members> Membership::replace(std::set<std::string> answering) {
   // A member of this name at another address is the machine that this one replaces.
   const auto is_own = [&](const Json& entry) {
     return is_at(entry, settings_.members.at(settings_.name)) ||
@@ -76,16 +128,12 @@ Task<Members> Membership::replace() {
   }
   configured(others);
 
-  // This write also puts all that the old member ever acknowledged on a majority without it.
-  Transaction take_turn = look_at_turn();
-  take_turn.writes[kTurnKey] = settings_.name;
-  Outcome turn = co_await all_.transact(take_turn);
-  if (!turn.succeeded && turn.found[kTurnKey].value != settings_.name) {
-    throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.found[kTurnKey].value);
-  }
-
+  const Time renewed = now();
+  co_await take_turn(answering);
+  co_await undo_others_rejoin();
   for (const Json& old : co_await entries()) {
     if (!is_own(old)) continue;
+    if (now() > renewed + kTurnLasts) throw Error(Error::kUnknown, "the store answers too slowly");
     co_await all_.call("/v3/cluster/member/remove", Json{{"ID", old.at("ID")}}.dump());
   }
   const Json learner = {{"peerURLs", {peer_url(settings_.members.at(settings_.name))}},

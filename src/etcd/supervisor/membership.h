@@ -1,12 +1,14 @@
 #pragma once
 
+#include <set>
+
 #include "etcd/supervisor/supervisor.h"
 #include "proto/store.pb.h"
 
 namespace gangway::etcd {
 
-// The changes that a supervisor makes to the store's membership, all about its own member and all
-// through a healthy majority. Each throws Error, and is safe to repeat. Loop only.
+// The changes that a supervisor makes to the store's membership, all for its own member's sake and
+// all through a healthy majority. Each throws Error, and is safe to repeat. Loop only.
 class Membership {
  public:
   Membership(const SupervisorSettings& settings, net::Credentials& credentials);
@@ -15,8 +17,9 @@ class Membership {
   // the members that the store then has.
   //
   // Members take turns at this, from here until finish_rejoin(), so that the store is never more
-  // than one voter short. plan_recovery() counts on that.
-  Task<Members> replace();
+  // than one voter short. plan_recovery() counts on that. The turn of a supervisor that has long
+  // not been among those `answering` is taken from it.
+  Task<Members> replace(std::set<std::string> answering);
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
@@ -42,6 +45,8 @@ class Membership {
   Task<Listing> as_seen_by_others();
 
  private:
+  Task<> take_turn(const std::set<std::string>& answering);
+  Task<> undo_others_rejoin();
   Task<nlohmann::json> entries();
   Task<nlohmann::json> entry_of(std::string name);
   Members configured(const nlohmann::json& entries) const;
@@ -50,6 +55,8 @@ class Membership {
   net::Credentials& credentials_;
   Client all_;
   Client own_;
+  Revision idle_turn_ = 0;  // another's, whose supervisor has been silent ever since
+  Time idle_since_;
 };
 
 }  // namespace gangway::etcd

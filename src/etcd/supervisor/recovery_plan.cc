@@ -45,10 +45,17 @@ Plan plan_founding(const Logs& logs) {
 
 // Leaves out the member that is rejoining. It is no lost disk, since all that it acknowledged was
 // put on a majority without it, and however long its log is, it can elect nobody. Only one member
-// rejoins at a time. If more say so, one has an old disk, and none is believed.
-Logs of_voters(Logs logs) {
+// rejoins at a time. If more say so, one has an old disk, and none is believed. But of five,
+// one may also have lost its turn. Its log is then the shorter, or the other has hardly begun.
+Logs of_voters(size_t members, Logs logs) {
   const auto has_no_vote = [](const auto& log) { return log.second.has_no_vote; };
-  if (std::ranges::count_if(logs, has_no_vote) == 1) std::erase_if(logs, has_no_vote);
+  const auto rejoining = std::ranges::count_if(logs, has_no_vote);
+  if (rejoining == 1) std::erase_if(logs, has_no_vote);
+  if (rejoining > 1 && members > 3) {
+    const auto longest = std::ranges::max_element(
+        logs, {}, [](const auto& log) { return std::pair(log.second.has_no_vote, log.second); });
+    if (longest->second.has_history()) logs.erase(longest);
+  }
   for (auto& [name, log] : logs) log.has_no_vote = false;
   return logs;
 }
@@ -102,7 +109,7 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
     return plan_founding(halted);
   }
 
-  const Logs logs = without_the_dying(of_voters(halted), abandoned);
+  const Logs logs = without_the_dying(of_voters(members, halted), abandoned);
   LogEnd best;
   std::vector<std::string> lost;
   for (const auto& [name, log] : logs) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/bytes.h"
 #include "base/pool.h"
 #include "etcd/supervisor/disk_probe.h"
@@ -90,7 +92,7 @@ class Supervisor {
     if (state_id != state_id_) co_return;
     if (!member_.running()) {
       if (held_back) throw Error(*held_back);
-      if (!files_.is_current()) co_await rejoin();
+      if (!files_.is_current()) co_await rejoin(peers);
     } else if (!files_.is_current() && !rejoined_ && now() > started_ + kMaxCatchUp) {
       member_.stop();
     } else if (health.learner) {
@@ -138,12 +140,14 @@ class Supervisor {
     }
   }
 
-  Task<> rejoin() {
+  Task<> rejoin(const PeerStates& peers) {
     const uint64_t state_id = renew_state_id();
     member_.check_can_start_empty();
     co_await check_log_may_go();
     if (state_id != state_id_) co_return;
-    const Members cluster = co_await membership_.replace();
+    const auto answering = std::views::keys(peers);
+    const std::set<std::string> names(answering.begin(), answering.end());
+    const Members cluster = co_await membership_.replace(names);
     if (state_id != state_id_)
       co_return;  // the majority has gone: the recovery leader is in charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");

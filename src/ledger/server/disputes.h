@@ -28,8 +28,8 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
 bool is_disputed(const Ledger& ledger);
 
 // Whether this control host has only just found a store with guests in it, so that hosts have not
-// had the time to dispute it. A host without a mark is given none, and no guest to restart, so
-// soon.
+// had the time to dispute it. So soon, a host without a mark is given none, and no guest is
+// restarted.
 bool is_on_probation(const Ledger& ledger);
 
 }  // namespace gangway::ledger

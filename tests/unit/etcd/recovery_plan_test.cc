@@ -77,6 +77,17 @@ TEST(Revival, AMemberThatIsRejoiningIsNeitherTheBestLogNorALostDisk) {
             (Plan{{"a", proto::StartMember::ALONE}}));
 }
 
+TEST(Revival, OfFiveOneMayBeRejoiningBesideOneThatHasLostItsTurn) {
+  const Logs logs{{"a", {2, 9}},
+                  {"b", {2, 8}},
+                  {"c", {2, 8}},
+                  {"d", {.term = 2, .index = 10, .has_no_vote = true}},
+                  {"e", {.term = 2, .index = 5, .has_no_vote = true}}};
+  const auto from_log = proto::StartMember::FROM_LOG;
+  EXPECT_EQ(plan_recovery(5, logs, {}, 0),
+            (Plan{{"a", from_log}, {"b", from_log}, {"c", from_log}}));
+}
+
 TEST(Revival, StartsNoEmptyMemberAtFirstIfTheLogsAreAMajority) {
   const LogEnd log{2, 9};
   const Logs logs{{"a", log}, {"b", log}, {"c", log}, {"d", {}}, {"e", {}}};

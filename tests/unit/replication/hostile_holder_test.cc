@@ -1,4 +1,6 @@
 // A writer, a mirror or a holder that uses all that it is told against the other copies.
+#include <fcntl.h>
+
 #include "unit/replication/fixture.h"
 
 namespace gangway::replication {
@@ -110,6 +112,17 @@ TEST_F(HostileHolder, CannotMakeAWrongCopyCount) {
   EXPECT_THAT([&] { copy_to_b3(0, {"b1"}); }, Fails(Error::kCorrupt, "root"));
   copy_to_b3(0);
   EXPECT_TRUE(is_right(2, 0));
+}
+
+TEST_F(HostileHolder, ThatServesADamagedFrameNoticesItButIsNotKeptChecking) {
+  writer_->stop();
+  const uint64_t& losses = hosts_[0].vault.disk().losses;
+  get(2, 0, 0, own_[0]);
+  EXPECT_EQ(losses, 0);
+  File::open(hosts_[0].path_of(log()), O_WRONLY)
+      .write_at(own_[0].offset() + 40, as_bytes("damage"));
+  for (int i = 0; i < 2; ++i) get(2, 0, 0, own_[0]);
+  EXPECT_EQ(losses, 1);
 }
 
 TEST_F(HostileHolder, CannotPassOffAnotherImagesManifest) {

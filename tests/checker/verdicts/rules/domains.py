@@ -8,7 +8,7 @@ from ..story import POWER
 
 def is_left_by_virsh(s, name, host, at):
     """Whether that host's libvirtd died in a `virsh migrate` from it, which then undefines nothing,
-    and Gangway has moved the domain neither from there nor to there since."""
+    and the domain has neither been seen there since, nor been moved from there or to there."""
     cut = [
         act["begin"]
         for act in s.r["acts"]
@@ -19,7 +19,14 @@ def is_left_by_virsh(s, name, host, at):
             for f in s.struck(act["begin"], act["end"], [host], ["kill-libvirtd"])
         )
     ]
-    return bool(cut) and not any(
+    # If it stayed, only a restart by Gangway can have left that definition behind.
+    if not cut or any(
+        rest["libvirt"][name]["copies"].get(host, {}).get("state", "shut off") != "shut off"
+        for rest in s.r["rests"]
+        if max(cut) < rest["at"] < at
+    ):
+        return False
+    return not any(
         m.guest == name
         and host in (m.source, m.destination)
         and max(cut) < (m.handed_over or 0) < at

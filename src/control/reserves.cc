@@ -10,7 +10,7 @@ namespace {
 constexpr double kControlHostLag = 0.05;
 // What one move puts on the uplink of a control host that has the coordinator and the store's
 // leader.
-constexpr double kStoreBytesOfMove = 100e3;
+constexpr double kStoreBytesOfMove = 100e3;  // measured: 48 kB, with three members
 constexpr uint64_t kMegabit = 1'000'000;
 
 }  // namespace

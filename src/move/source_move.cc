@@ -206,7 +206,8 @@ Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
 
 Task<> SourceMove::connect(PauseForecast forecast) {
   connection_ =
-      co_await host_.member.network().dial(order_.destination(), order_.destination_address());
+      co_await rack::Pacer::dial(host_.member, order_.destination_rack(), order_.destination(),
+                                 order_.destination_address(), [this] { return !failure_; });
   pacer_ = rack::Pacer::attach(host_.member, *connection_);
   pacer_->set_move(order_.id());
   pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), opened_->gang,

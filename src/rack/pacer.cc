@@ -1,5 +1,7 @@
 #include "rack/pacer.h"
 
+#include "ledger/rules/reserve.h"
+
 namespace gangway::rack {
 
 std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection,
@@ -10,6 +12,26 @@ std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection
     connection.pace_with(pacer);
   }
   return pacer;
+}
+
+Task<net::ConnectionPtr> Pacer::dial(Member& member, std::string rack, std::string name,
+                                     std::string address, std::function<bool()> is_wanted) {
+  constexpr Duration kLookAgain = 50ms;
+  if (rack == member.rack()) co_return co_await member.network().dial(name, address);
+  const auto pacer = std::make_shared<Pacer>(member, rack);
+  pacer->set_urgency(proto::AskGrant::CATCHING_UP);
+  spawn("asking for a grant",
+        [pacer]() -> Task<> { co_await try_await(pacer->ask_ahead(ledger::kHandshakeBytes)); });
+  const Time deadline = now() + net::Connection::kDefaultTimeout;
+  while (pacer->prepaid_ == 0 && is_wanted() && now() < deadline)
+    co_await pacer->prepaid_changed_.wait(now() + kLookAgain);
+  net::ConnectionPtr connection;
+  std::optional error = Error(Error::kUnknown, "no grant came for connecting to {}", name);
+  if (pacer->prepaid_ > 0)
+    error = co_await try_await(member.network().dial(name, address), connection);
+  pacer->close();
+  if (error) throw Error(*error);
+  co_return connection;
 }
 
 Task<> Pacer::prepay(size_t bytes, Time deadline) {
@@ -62,8 +84,7 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
     }
     // Lanes wait at the same time.
     waited_ += now() - std::max(asked, std::exchange(waited_until_, now()));
-    if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
-    grantor_ = leader;
+    follow(leader);
     owed_to_grantor_ += granted;
     if (!closed_) co_return std::min(granted, wanted);
     close();
@@ -71,8 +92,15 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
   throw Error(Error::kUnknown, "the connection was closed");
 }
 
+void Pacer::follow(net::ConnectionPtr leader) {
+  if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
+  grantor_ = std::move(leader);
+}
+
 void Pacer::delivered(size_t bytes, size_t extra, size_t returned) {
   if (!grantor_) return;
+  // A connection that is stuck asks for no grant, but a new leader must know of its overdue bytes.
+  if (!grantor_->is_open() && member_.leader()) follow(member_.leader());
   const size_t unknown = std::min(bytes, owed_to_nobody_);
   const size_t known = std::min(bytes - unknown, owed_to_grantor_);
   owed_to_nobody_ -= unknown;

@@ -12,6 +12,10 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   static std::shared_ptr<Pacer> attach(Member& member, net::Connection& connection,
                                        const std::string& stands_in = "");
 
+  // As Network::dial(), but a handshake with another rack waits for a grant while it is wanted.
+  static Task<net::ConnectionPtr> dial(Member& member, std::string rack, std::string name,
+                                       std::string address, std::function<bool()> is_wanted);
+
   Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
   void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }
   void set_move(uint64_t id) { move_ = id; }  // the leader favours the moves that would end last
@@ -32,6 +36,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
  private:
   Task<> ask_ahead(size_t bytes);
   Task<size_t> ask_leader(size_t wanted);
+  void follow(net::ConnectionPtr leader);
 
   Member& member_;
   const std::string to_rack_;

@@ -228,8 +228,29 @@ Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
 
 void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker) {
   OutstandingByRack& account = account_of(asker).by_rack;
-  const auto outstanding = account.find(report.to_rack());
-  if (outstanding != account.end()) release_outstanding(*asker, outstanding->second, report);
+  const auto found = account.find(report.to_rack());
+  Outstanding none;  // an earlier leader gave the grant, but what crosses now is charged now
+  Outstanding& outstanding = found != account.end() ? found->second : none;
+  release_outstanding(*asker, outstanding, report);
+  const net::ConnectionPtr other = outstanding.other_leader.lock();
+  if (direction_of(*asker) == kOut && is_name(report.to_rack()) && !(other && other->is_open()))
+    tell_next_leader(report.to_rack(), std::min(report.extra(), kMaxChargeBytes));
+}
+
+// The receiving rack's leader may have changed too, and knows as little of these bytes.
+void Uplink::tell_next_leader(const std::string& rack, uint64_t extra) {
+  if (extra == 0 || rack == network_.identity().rack) return;
+  uint64_t& untold = other_leaders_[rack].untold;
+  if (std::exchange(untold, untold + extra) != 0) return;
+  spawn("charging another rack", [self = shared_from_this(), rack, &untold]() -> Task<> {
+    net::ConnectionPtr leader;
+    co_await try_await(self->reach_leader_of(rack), leader);
+    proto::ReleaseGrant report;
+    report.set_to_rack(rack);
+    report.set_extra(std::exchange(untold, 0));
+    if (!leader) co_return;
+    self->stopped_ ? leader->close("this host no longer leads") : leader->tell(report);
+  });
 }
 
 void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {

@@ -67,6 +67,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
     net::ConnectionPtr connection;
     Semaphore dialling;
     Time next_attempt{};
+    uint64_t untold = 0;  // bytes that it is about to be charged
   };
 
   Task<> serve_budgets();
@@ -81,6 +82,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<Semaphore::Permit> await_turn(const net::Connection& asker);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
+  void tell_next_leader(const std::string& rack, uint64_t extra);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
   std::string rack_of(const net::Connection& asker) const;  // as AskQueue knows it

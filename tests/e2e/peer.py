@@ -176,7 +176,8 @@ def _random_value(field, random, words):
         return random.choice([0, -1, 1e300, float("nan")])
     if field.type == field.TYPE_BOOL:
         return random.random() < 0.5
-    if field.name in words and field.type == field.TYPE_FIXED64 and random.random() < 0.85:
+    has_numbers = isinstance(words.get(field.name, [""])[0], int)
+    if has_numbers and field.type == field.TYPE_FIXED64 and random.random() < 0.85:
         return random.choice(words[field.name])
     bits = {field.CPPTYPE_UINT64: 64, field.CPPTYPE_INT64: 63, field.CPPTYPE_UINT32: 32}
     most = 2 ** bits.get(field.cpp_type, 31) - 1

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/rules/reserve.h"
 #include "net/parse.h"
 
 namespace gangway::ledger {
@@ -15,7 +16,6 @@ constexpr Duration kSlowOtherwise = 1s;
 // once.
 constexpr Duration kDelayInDispute = 1s;
 
-constexpr size_t kHandshakeBytes = 3000;  // each way
 constexpr size_t kLeastPiece = 3 * kKiB;  // no reply is cut below this
 // A handover adds an image to a record, and should not need a second call for that.
 constexpr size_t kGrowthInHandover = kKiB;

@@ -5,43 +5,15 @@ drain, between two other racks, come on top. And export-image enters c1 at the h
 """
 
 import subprocess
-import threading
 import time
 import tomllib
-from pathlib import Path
 
-import numpy
 from common import lab_up
 from gangway_lab import tables
-from gangway_lab.audit import cap as cap_audit
 from harness import BIN, execute, scenario, vms
-from steps import STILL, all_live, coordinator, judge
+from steps import STILL, all_live, coordinator, fullest_second_into, judge
 
 BITS = 20e6
-
-
-def fullest_second(pid, work):
-    """Bits into that process's network namespace. The device counts no headers of offloaded segments, so this is too low."""
-    rows, done = [], threading.Event()
-
-    def sample():
-        while not done.wait(0.005):
-            before = time.monotonic_ns()
-            (line,) = [
-                each
-                for each in Path(f"/proc/{pid}/net/dev").read_text().splitlines()
-                if "uplink:" in each
-            ]
-            rows.append((before, int(line.split(":")[1].split()[0]), time.monotonic_ns()))
-
-    sampler = threading.Thread(target=sample)
-    sampler.start()
-    try:
-        work()
-    finally:
-        done.set()
-        sampler.join()
-    return 8 * cap_audit.fullest_second(cap_audit.Series(*numpy.array(rows).T))[0]
 
 
 def case():
@@ -88,7 +60,7 @@ def case():
             drain = lambda source, to, *more: lab.gangway(
                 "drain", source, "--to", to, "--max-pause", "60s", *more
             )
-            measure = lambda work: fullest_second(control["pid"], work) / BITS
+            measure = lambda work: fullest_second_into(control["pid"], work) / BITS
             drain("r01-h03", "r02")
             time.sleep(2)
             drain("r01-h01", "c1", "--detach"), drain("r01-h02", "c1", "--detach")

@@ -3,10 +3,13 @@
 import json
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 import traceback
+from pathlib import Path
 
+import numpy
 from common import ask, attempt
 from gangway_lab import tables
 from gangway_lab.audit import cap as cap_audit
@@ -66,6 +69,30 @@ def peaks(lab, begin, end=None):
         part = cap_audit.Series(series.before[within], series.value[within], series.after[within])
         found[key] = 8 * cap_audit.fullest_second(part)[0]
     return found
+
+
+def fullest_second_into(pid, work):
+    """Bits into that process's network namespace. The device counts no headers of offloaded segments, so this is too low."""
+    rows, done = [], threading.Event()
+
+    def sample():
+        while not done.wait(0.005):
+            before = time.monotonic_ns()
+            (line,) = [
+                each
+                for each in Path(f"/proc/{pid}/net/dev").read_text().splitlines()
+                if "uplink:" in each
+            ]
+            rows.append((before, int(line.split(":")[1].split()[0]), time.monotonic_ns()))
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        work()
+    finally:
+        done.set()
+        sampler.join()
+    return 8 * cap_audit.fullest_second(cap_audit.Series(*numpy.array(rows).T))[0]
 
 
 def show_peaks(found, cap):

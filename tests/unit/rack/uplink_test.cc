@@ -105,6 +105,25 @@ TEST_F(UplinkTest, IdleLeaderGrantsCallsAndNoReplyLargerThanASecondHolds) {
   EXPECT_LT(8 * granted.in(), 100 * kOneGrantASecond);
 }
 
+TEST_F(UplinkTest, OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks) {
+  start(2);
+  net::Network& other = members_.host("b1");
+  members_.ledger.leaders["b"].mutable_record()->set_host("b1");
+  members_.ledger.leaders["b"].mutable_record()->set_address(other.address());
+  uint64_t& told = forever<uint64_t>(0);
+  other.router().on<proto::ReleaseGrant>(net::Allow::kHosts,
+                                         [&told](auto& report, net::Call&) -> Task<proto::Done> {
+                                           told += report.extra();
+                                           co_return proto::Done();
+                                         });
+  proto::ReleaseGrant report;
+  report.set_to_rack("b");
+  report.set_extra(10 * kGrant);
+  uplink_->release(report, connect("a2"));
+  ASSERT_GE(uplink_->budget(Uplink::kOut).total(), 10 * kGrant);
+  run_until([&] { return told == 10 * kGrant; });
+}
+
 TEST_F(UplinkTest, LeaderThatCannotGrantSaysSo) {
   start();
   uplink_->stop_granting();

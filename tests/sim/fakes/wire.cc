@@ -34,7 +34,8 @@ void count(const std::string& rack, bool inbound, size_t bytes) {
 // Returns when those bytes have left a machine whose link may be slow, or nothing if it drops them.
 // Short packets pass its queue.
 std::optional<Time> queue_on_link(Machine& from, const Machine& to, size_t bytes) {
-  if (bytes < kSegmentSize || &from == &to) return now();
+  constexpr size_t kShortBytes = 2000;
+  if (bytes < kShortBytes || &from == &to) return now();
   if (now() < from.link_is_crowded_until && from.rack != to.rack && !to.rack.empty()) return {};
   if (from.link_bytes_per_second == 0) return now();
   const Time begins = std::max(now(), from.link_is_busy_until);

@@ -78,6 +78,9 @@ def test_what_a_destination_or_libvirt_would_refuse_is_foretold(lab):
     fleet.domain(SOURCE, "job").blockCopy("vda", disk(shared / "copy.img"))
     fleet.wait_until_listed(dict.fromkeys(cases, SOURCE))
     expected = {name: words for name, (_, words) in cases.items() if words}
+    if "GANGWAY_LAB_OVERLAY" in os.environ:  # it covers both CPU_MAP and FIRMWARE
+        del expected["next-cpu"]
+        expected["firmware"] = ""
 
     def is_foretold():
         found = refusals_of_dry_run(fleet)

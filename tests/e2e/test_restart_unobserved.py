@@ -107,7 +107,12 @@ def test_a_rack_remembers_a_change_that_could_not_be_published(lab, is_leader):
     logged = len(fleet.log(home))
     put_overlay(lab, db, "apart")
     wait_for(lambda: f"the domain {db.UUIDString()}" in fleet.log(home)[logged:])
+    [neighbour] = {A, A2} - {home}
+    logged = len(fleet.log(neighbour))
     fleet.cut_power(home)
+    # Otherwise the rack could still report it as live, and that would take back `confirm-off`.
+    lost = f"lost the rack's leader {home}:" if is_leader else f"lost {home}:"
+    wait_for(lambda: lost in fleet.log(neighbour)[logged:])
     lab.command("undo", "partition")
     confirm_off(lab, home)
     assert waits(lab, "db", home, UNREPORTED)

@@ -79,7 +79,7 @@ Task<> Member::find_grantor() {
 
 Task<> Member::dial_grantor() {
   const proto::LeaderRecord leader = (co_await ledger_.elect_leader(proto::ElectLeader())).record();
-  if (leader.host() == name()) co_return;
+  if (leader.host().empty() || leader.host() == name()) co_return;
   const net::ConnectionPtr connection =
       co_await network_.dial(leader.host(), leader.address(), network_.failure_timeout() / 4);
   followed_term_ == 0 ? ledger_pacer_.use(connection) : connection->close("this host has joined");

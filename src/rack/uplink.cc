@@ -215,6 +215,7 @@ Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
       proto::ElectLeader look;
       look.set_rack(rack);
       const proto::LeaderRecord record = (co_await ledger_.elect_leader(look)).record();
+      if (record.host().empty()) throw Error(Error::kUnknown, "{} has no leader yet", rack);
       leader.connection =
           co_await network_.dial(record.host(), record.address(), network_.failure_timeout() / 2);
     };

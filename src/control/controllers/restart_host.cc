@@ -18,6 +18,14 @@ bool is_too_slow_to_leave(const Records& records, const proto::DrainRecord& drai
          8.0 * guest.definition().memory_bytes() > cap * to_seconds(kLongestCopy);
 }
 
+// Whether a guest that goes from `owner` to `host` enters no place that is cordoned.
+bool is_behind_same_cordons(const Records& records, const proto::DrainRecord& drain,
+                            const std::string& owner, const std::string& host) {
+  const std::string& rack = records.rack_of(host);
+  return host == owner || (rack == records.rack_of(owner) && has(drain.places(), rack) &&
+                           !records.place(host).cordoned());
+}
+
 }  // namespace
 
 std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
@@ -38,7 +46,8 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
     const bool is_barred =
         (records.cordoned(host) && !(is_own && choice.has_waited)) ||
         (!choice.has_waited && drain != nullptr && !drain->to().empty() && !has(drain->to(), rack));
-    if (stays_in_drain ? !records.covers(*drain, host) : is_barred) return false;
+    if (stays_in_drain ? !is_behind_same_cordons(records, *drain, guest.owner(), host) : is_barred)
+      return false;
     if (start == ledger::Start::kRestore && !has(guest.image().hosts(), host) &&
         !cluster.has_disk_for(guest.definition(), host)) {
       return false;

@@ -38,7 +38,7 @@ void Closer::step() {
     if (now() < *refusing_since_ + kRefusalStands) return;
   }
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
-  if (now() < state_.last_decision + kLongestWindDown && is_winding_down()) return;
+  if (now() < state_.last_decision + kLongestWindDown && !awaited_pages(state_).empty()) return;
   state_.start_task("closing drain " + state_.id(),
                     state_.closing.run(50ms, [this] { return close(); }));
 }
@@ -50,19 +50,6 @@ bool Closer::has_all_stats() const {
         move.outcome() == proto::MoveRecord::ABORTED && cluster_.racks.live(move.source());
     const Duration wait = winding_down ? kStatsWaitAfterAbort : kStatsWait;
     return move.has_stats() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
-  });
-}
-
-// Whether the source of a cancelled move still waits for its pages, as its leader says.
-bool Closer::is_winding_down() const {
-  if (state_.record.state() == proto::DrainRecord::CLOSING) return false;  // it has given up
-  return std::ranges::any_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
-    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
-    const std::string& rack = cluster_.records.rack_of(move.source());
-    const proto::MoveProgress* progress = cluster_.racks.progress(rack, move.id());
-    return move.outcome() == proto::MoveRecord::ABORTED && !move.has_stats() &&
-           move.abort_cause() == proto::MoveRecord::CANCELLED && cluster_.racks.reachable(rack) &&
-           cluster_.racks.live(move.source()) && progress != nullptr && progress->is_winding_down();
   });
 }
 

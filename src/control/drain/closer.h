@@ -12,7 +12,6 @@ class Closer {
   void step();
 
  private:
-  bool is_winding_down() const;
   bool has_all_stats() const;             // that may still be expected
   bool is_empty() const;                  // by the ledger
   Task<SafetyEvidence> wait_for_hosts();  // returns why it is not empty

@@ -171,6 +171,7 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
     progress.set_waiting_for(waiting_for(state));
   } else if (!state.has_moves()) {
     progress.set_waiting_for(blocked_on(state));
+    if (progress.waiting_for().empty()) progress.set_waiting_for(awaited_pages(state));
   }
   return progress;
 }
@@ -208,8 +209,26 @@ std::string blocked_on(const DrainState& state) {
   return "";
 }
 
+std::string awaited_pages(const DrainState& state) {
+  if (has_stalled(state)) return "";
+  const ClusterView& cluster = state.cluster;
+  for (const std::string& name : cluster.records.moves_of(state.id())) {
+    const proto::MoveRecord& move = *cluster.ledger.moves.find(name);
+    const std::string& rack = cluster.records.rack_of(move.source());
+    const proto::MoveProgress* progress = cluster.racks.progress(rack, move.id());
+    if (move.outcome() == proto::MoveRecord::ABORTED && !move.has_stats() &&
+        move.abort_cause() == proto::MoveRecord::CANCELLED && cluster.racks.reachable(rack) &&
+        cluster.racks.live(move.source()) && progress != nullptr && progress->is_winding_down()) {
+      return fmt::format("the pages of {} that are on their way; a higher cap may shorten that",
+                         move.guest());
+    }
+  }
+  return "";
+}
+
 std::string waiting_for(const DrainState& state) {
   std::string obstacle = blocked_on(state);
+  if (obstacle.empty()) obstacle = awaited_pages(state);
   if (!obstacle.empty()) return obstacle;
   return state.closing.is_running() ? "the racks to count their resends" : "a plan";
 }

@@ -10,7 +10,11 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
 // What keeps a drain from ending, in words for an administrator. It is empty if nothing does.
 std::string blocked_on(const DrainState& state);
 
-// The same, for a drain that has not ended: it is never empty.
+// The pages for which the source of a cancelled move still waits, as its leader says. It is empty
+// if there are none, or if the drain has given up.
+std::string awaited_pages(const DrainState& state);
+
+// Either of the two, for a drain that has not ended: it is never empty.
 std::string waiting_for(const DrainState& state);
 
 }  // namespace gangway::control

@@ -36,7 +36,10 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
     drain.set_state(state);
     return done;
   };
-  if (drain.state() != State::RUNNING && drain.state() != State::PAUSED) {
+  // A cancelled drain may wait for minutes under a low cap, which also holds back restores.
+  const bool hastens_end =
+      drain.state() == State::CANCELLING && request.action() == api::UpdateDrain::SET_CAP;
+  if (drain.state() != State::RUNNING && drain.state() != State::PAUSED && !hastens_end) {
     if (request.action() == api::UpdateDrain::CANCEL) return "";
     throw Error(Error::kConflict, "drain {} has {}", request.id(),
                 drain.state() == State::CANCELLING ? "been cancelled" : "ended");

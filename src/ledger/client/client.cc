@@ -56,6 +56,7 @@ struct Client::Try {
   Urgent urgent = Urgent::kNo;
   // Taken in advance, so that the wait is not taken for slowness.
   std::optional<CallPacer::Grant> first_grant;
+  std::set<size_t> asked;  // the control hosts whose copies got a grant
   bool over = false;
 
   CallBytes cost(size_t handshake, size_t reply_bytes) const {
@@ -67,6 +68,15 @@ struct Client::Try {
 size_t Client::handshake_bytes(size_t control_host) const {
   const net::ConnectionPtr connection = connections_[control_host].lock();
   return dialling_[control_host] > 0 || (connection && connection->is_open()) ? 0 : kHandshakeBytes;
+}
+
+// A copy that gets no answer may hold all of the host's share until its try is over. If the next
+// try began with the same control host, no other would ever be asked.
+void Client::prefer_unasked(const Try& attempt, size_t first) {
+  for (size_t i = 0; i < addresses_.size() && hedge_.preferred() == first; ++i) {
+    const size_t control_host = (first + i) % addresses_.size();
+    if (!attempt.asked.contains(control_host)) return hedge_.prefer(control_host);
+  }
 }
 
 Task<CallPacer::Grant> Client::await_grant(std::shared_ptr<Try> attempt,
@@ -88,6 +98,7 @@ Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try>
                                            size_t control_host, Time deadline) {
   std::optional<CallPacer::Grant> grant = std::exchange(attempt->first_grant, std::nullopt);
   if (!grant) grant = co_await await_grant(attempt, control_host);
+  attempt->asked.insert(control_host);
   proto::CallTerms terms = attempt->terms;
   terms.set_max_reply_bytes(terms.max_reply_bytes() - grant->cut);
   CallBytes used;
@@ -130,9 +141,11 @@ Task<std::pair<Reply, proto::StoreStamp>> Client::try_call(const Request& reques
     return send<Reply>(request, attempt, control_host, deadline);
   };
   Answer answer;
+  const size_t first = hedge_.preferred();
   const auto error = co_await try_await(hedge_.ask<Answer>(slow, timeout, ask), answer);
   attempt->over = true;
   if (const auto unused = std::exchange(attempt->first_grant, std::nullopt)) unused->release({});
+  if (error && error->kind() == Error::kUnknown) prefer_unasked(*attempt, first);
   if (error) throw Error(*error);
   proto::StoreStamp stamp;
   if (!stamp.ParseFromArray(answer.payload.data(), static_cast<int>(answer.payload.size()))) {

@@ -86,6 +86,7 @@ class Client {
   Task<CallPacer::Grant> await_grant(std::shared_ptr<Try> attempt,
                                      std::optional<size_t> control_host);
   size_t handshake_bytes(size_t control_host) const;
+  void prefer_unasked(const Try& attempt, size_t first);
 
   net::Network& network_;
   std::vector<std::string> addresses_;

@@ -10,7 +10,7 @@ namespace gangway::ledger {
 
 constexpr uint64_t kHandshakeBytes = 3000;
 
-// What one host may use for its calls to the ledger. An election with three handshakes fits in it.
+// What one host may use for its calls to the ledger. An election with two handshakes fits in it.
 constexpr uint64_t kHostShare = 12'000;
 // For the leader's confirmations, its talk with the coordinator, and pings.
 constexpr uint64_t kLeaderShare = 32'000;

@@ -328,6 +328,11 @@ TEST_F(DrainTest, ACancelledDrainStaysOpenWhileItsPagesAreOnTheirWay) {
     racks_->hold_moves = false;
     co_await sleep(7500ms);
     EXPECT_NE(drain_api().report(started.id()).drain().state(), DrainRecord::FINISHED);
+    co_await eventually([&] {
+      return drain_api().report(started.id()).drain().waiting_for().starts_with("the pages of");
+    });
+    co_await update_drain(started, api::UpdateDrain::SET_CAP, 2 * kDefaultCap);
+    co_await eventually([&] { return racks_->cap("r1") == 2 * kDefaultCap; });
     racks_->hold_stats = false;
     EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);
   });

@@ -142,6 +142,27 @@ TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
   });
 }
 
+TEST_F(RecoveryTest, ARestoreThatStaysInADrainedRackEntersNoCordonedPlace) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const std::string name = "r1-h01-g01";
+    const auto choose = [&] {
+      const Reconciler& reconciler = *coordinator().reconciler();
+      return choose_host(reconciler.cluster, reconciler.fencing, guest(name),
+                         ledger::Start::kRestore, {.own = false});
+    };
+    const auto rack_chosen = [&] { return choose().substr(0, 2); };
+    const Names hosts{"r2-h01", "r2-h02", "r2-h03"};
+    racks_->hold_moves = true;
+    api::DrainRequest slow = request("r2");
+    slow.set_cap_bits_per_second(4'000'000);
+    co_await start(slow);
+    co_await eventually([&] { return rack_chosen() == "r2"; });
+    for (const auto& host : hosts) co_await cordon(host);
+    co_await eventually([&] { return rack_chosen() == "r3"; });
+  });
+}
+
 TEST_F(RecoveryTest, ACopyThatNeverEndsIsAskedOfAnotherHost) {
   test([&]() -> Task<> {
     co_await racks_->add_rack("r4", 1, kHost);

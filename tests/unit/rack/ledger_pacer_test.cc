@@ -67,6 +67,28 @@ TEST_F(LedgerPacerTest, LongReplyComesInPiecesWithinTheShareAndOnlyOnce) {
   EXPECT_EQ(read(), assignments_.SerializeAsString());
 }
 
+// As one that is cut off from the store does. It still answers check-ins, and so stays the first.
+TEST_F(LedgerPacerTest, ControlHostThatHoldsTheShareWithoutAnsweringIsPassedOver) {
+  net::Network& silent = members_.join({"silent", net::Identity::Role::kControl});
+  silent.router().on<proto::ListAssignments>(net::Allow::kHosts,
+                                             [](auto&, net::Call&) -> Task<proto::HostAssignments> {
+                                               co_await sleep(1h);
+                                               co_return proto::HostAssignments();
+                                             });
+  net::Network& host = members_.host("a2");
+  std::vector addresses{control_.address(), control_.address()};
+  addresses[std::hash<std::string>()("a2") % 2] = silent.address();
+  auto& client = forever<ledger::Client>(host, addresses);
+  client.pacer = &pacer_;
+  // With this much asked for, each copy of the call needs all of the share.
+  client.stored_gangs = [] { return std::set{std::string(ledger::kHostShare * 2 / 3, 'g')}; };
+  assignments_.Clear();
+  std::optional<Error> error;
+  for (int tries = 0; tries < 4 && (tries == 0 || error); ++tries)
+    error = result_of(try_await(client.assignments()));
+  EXPECT_FALSE(error);
+}
+
 TEST_F(LedgerPacerTest, OtherCallsLeaveRoomForAHandover) {
   const auto large = result_of(acquire(Urgent::kNo, 10 * ledger::kHostShare));
   bool went = false;

@@ -172,6 +172,8 @@ class FaultInjector:
             files = self._cluster.hosts[name].files
             files.off.unlink()
             configs.write_boot_id(files)
+            if libvirt := self._cluster.hosts[name].libvirt:
+                libvirt.boot()
         self._cluster.events.add("power-on", hosts=hosts)
         self._start_daemons(hosts)
 

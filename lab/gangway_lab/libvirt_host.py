@@ -232,6 +232,14 @@ class LibvirtHost:
         """After a loss of power."""
         disks.empty(self.files.libvirt_run)
 
+    def boot(self):
+        """Does what systemd does with packaging/gangway.tmpfiles."""
+        etc = self.files.libvirt / "etc"
+        copy, hook = etc / "gangway/hook.sh", etc / "hooks/qemu.d/gangway"
+        if copy.exists() and not hook.exists():
+            hook.parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(copy, hook)
+
 
 def start_all(hosts):
     for first in hosts[:1]:

@@ -23,6 +23,7 @@ constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
+constexpr int kMaxInheritedHosts = 512;
 constexpr size_t kMaxLastWorkBytes = 16 * kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
@@ -40,7 +41,9 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
       coordinator_term_(elected.coordinator_term()) {
   view_.clear_cap_bits_per_second();
   view_.clear_gangs();
-  hung_up_.assign(view_.unconfirmed().begin(), view_.unconfirmed().end());
+  // Any host may have led before. With a list that is full, every later view would be refused.
+  const int inherited_hosts = std::min(view_.unconfirmed_size(), kMaxInheritedHosts);
+  hung_up_.assign(view_.unconfirmed().end() - inherited_hosts, view_.unconfirmed().end());
 }
 
 void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current) {

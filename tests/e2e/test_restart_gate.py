@@ -99,6 +99,8 @@ def test_a_probe_that_has_called_a_live_host_off_is_not_believed_about_it(lab):
     lab.layout.power_probe.write_text(right)
     lab.command("undo", "partition")
     wait_for(lambda: answered(trials) == 2)
+    hosts = lambda: json.loads(lab.gangway("host", "list", "--json").stdout)
+    wait_for(lambda: all(host["live"] for host in hosts()))
     fleet.cut_power(A)
     wait_for(lambda: fleet.running().get("web") in (B, B2))
 

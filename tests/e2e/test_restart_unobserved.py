@@ -10,7 +10,7 @@ import libvirt
 import pytest
 from domains import Fleet
 from harness import needs_root, wait_for
-from test_domain_definitions import disk_of, put_overlay, qcow2
+from test_domain_definitions import disk_of, put_overlay, qcow2, unobserved_until_power_loss
 from test_domain_restarts import AUTOSTARTED, starts_on
 from test_lost_guests import accept_store
 from test_restart_evidence import confirm_off
@@ -107,15 +107,40 @@ def test_a_rack_remembers_a_change_that_could_not_be_published(lab, is_leader):
     logged = len(fleet.log(home))
     put_overlay(lab, db, "apart")
     wait_for(lambda: f"the domain {db.UUIDString()}" in fleet.log(home)[logged:])
-    [neighbour] = {A, A2} - {home}
-    logged = len(fleet.log(neighbour))
     fleet.cut_power(home)
-    # Otherwise the rack could still report it as live, and that would take back `confirm-off`.
-    lost = f"lost the rack's leader {home}:" if is_leader else f"lost {home}:"
-    wait_for(lambda: lost in fleet.log(neighbour)[logged:])
     lab.command("undo", "partition")
     confirm_off(lab, home)
     assert waits(lab, "db", home, UNREPORTED)
+
+
+def test_a_hook_that_was_removed_unobserved_is_back_before_libvirt_autostarts(lab):
+    fleet = start_fleet(lab, (1, 2))
+    fleet.start(A, "web", autostart=True)
+    fleet.wait_until_listed({"web": A})
+    hook = lab.layout.host(A).libvirt / "etc/hooks/qemu.d/gangway"
+    with unobserved_until_power_loss(lab, fleet, A):
+        hook.unlink()
+        subprocess.run(["sync", hook.parent], check=True)
+    wait_for(lambda: fleet.running().get("web") in (B, B2))
+
+    lab.command("strike", "kill", A)
+    lab.command("undo", "power-loss")
+    autostarts = lambda: lab.layout.host(A).libvirtd_log.read_text().count("Failed to autostart")
+    wait_for(lambda: autostarts() or starts_on(lab, A, "web") > 1)
+    assert A not in hosts_running(fleet, "web")
+
+
+@pytest.mark.skipif(not shutil.which("systemd-tmpfiles"), reason="needs systemd-tmpfiles")
+def test_systemd_puts_the_hook_back_as_the_lab_does(tmp_path):
+    rules = Path(__file__).resolve().parents[2] / "packaging/gangway.tmpfiles"
+    boot = ["systemd-tmpfiles", "--root", tmp_path, "--create", "--boot", rules]
+    subprocess.run(boot, check=True)
+    assert not list(tmp_path.iterdir())  # as on a control host
+    (tmp_path / "etc/libvirt/gangway").mkdir(parents=True)
+    (tmp_path / "etc/libvirt/gangway/hook.sh").write_text("guard")
+    subprocess.run(boot, check=True)
+    hook = tmp_path / "etc/libvirt/hooks/qemu.d/gangway"
+    assert hook.read_text() == "guard" and os.access(hook, os.X_OK)
 
 
 def test_no_domain_is_booted_on_a_disk_that_has_been_given_an_overlay(lab):
@@ -172,6 +197,7 @@ def test_a_probe_that_was_wrong_is_believed_once_it_has_said_on_of_a_silent_host
 
     lab.layout.power_probe.write_text(right)
     wait_for(lambda: "probe" not in note_on(lab, "web"))
+    assert kinds_of_event(lab, A).count("probe") == 2
     fleet.cut_power(A)
     assert wait_for(lambda: lab.vms()["web"]["state"] == "stopped" or kinds_of_event(lab, "web"))
 

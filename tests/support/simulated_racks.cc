@@ -161,6 +161,11 @@ void SimulatedRacks::set_away(const std::string& host, bool away) {
   ++racks_.at(hosts_.at(host).rack).health_version;
 }
 
+void SimulatedRacks::set_still_listed(const std::string& host, bool listed) {
+  hosts_.at(host).still_listed = listed;
+  ++racks_.at(hosts_.at(host).rack).health_version;
+}
+
 Task<> SimulatedRacks::reboot(std::string host) {
   hosts_.at(host).boot_id += "+";
   co_await awake(host).ledger->register_host(record_of(host));
@@ -206,7 +211,8 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
   const auto told = std::exchange(caller.state<std::optional<int>>(), rack.health_version);
   report.set_hosts_unchanged(told == rack.health_version);
   for (const auto& name : rack.hosts) {
-    if (report.hosts_unchanged() || hosts_.at(name).away) continue;
+    if (report.hosts_unchanged() || (hosts_.at(name).away && !hosts_.at(name).still_listed))
+      continue;
     proto::HostHealth& health = *report.add_hosts();
     health.set_name(name);
     health.set_incarnation(hosts_.at(name).incarnation);

@@ -32,6 +32,7 @@ class SimulatedRacks {
   void set_disk(const std::string& host, uint64_t free_bytes);  // as it reports it, for ever
   void set_slow(const std::string& host);  // its leader says so, and starts no move from it
   void set_away(const std::string& host, bool away);
+  void set_still_listed(const std::string& host, bool listed);  // although it is away
   Task<> reboot(std::string host);
   void restart_daemon(const std::string& host);  // so quickly that no report misses it
   // Asked before each commit: a reason to abort the move instead, if there is one.
@@ -66,6 +67,7 @@ class SimulatedRacks {
     std::string boot_id = "boot";
     uint64_t incarnation = 1;
     bool away = false;
+    bool still_listed = false;
     bool slow = false;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;

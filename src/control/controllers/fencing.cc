@@ -155,9 +155,10 @@ Task<> Fencing::note_power(std::string host, std::string boot_id, etcd::Revision
       known.clear_probe_is_wrong();
     }
     if (runs_unheard || has_hung_up(host)) known.set_unattended(true);
-    if (known.SerializeAsString() != unchanged)
-      cluster_.ledger.power.put(transaction, host, before, known);
-    return {};
+    if (known.SerializeAsString() == unchanged) return {};
+    cluster_.ledger.power.put(transaction, host, before, known);
+    if (known.probe_is_wrong() == is_probe_wrong(host)) return {};
+    return Event{.kind = "probe", .subject = host, .text = "is on, as the power probe now says"};
   });
 }
 
@@ -221,9 +222,12 @@ Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string a
   });
 }
 
-// The host is heard from in the very boot that was said to have ended, or to be unattended.
+// The host is heard from in the very boot that was said to have ended, or to be unattended. Its
+// leader's word is not enough: after a partition, that may still list a host that has just died.
 Task<> Fencing::withdraw_false_proof(std::string host) {
   const auto withdraw = [&]() -> Task<> {
+    if (!co_await knock(host) && !co_await answers(host))
+      throw Error(Error::kUnknown, "{} does not answer", host);
     co_await cluster_.ledger.cache.catch_up();  // it registers a new boot before it is heard from
     co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       const auto* record = cluster_.ledger.hosts.find(host);

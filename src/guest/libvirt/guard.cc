@@ -69,6 +69,12 @@ bool write_guard(const Path& guarded, const Path& permitted) {
     throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
   }
   const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
+  // Each boot puts this copy in place of a hook that has gone, before libvirtd starts: see
+  // packaging/gangway.tmpfiles.
+  const Path copy = guarded / "hook.sh";
+  if (std::filesystem::exists(guarded) &&
+      (!std::filesystem::exists(copy) || read_file(copy) != script))
+    replace_file(copy, script, 0755);
   if (::access(kGuardFile, X_OK) == 0 && read_file(kGuardFile) == script) return false;
   spdlog::info("writing libvirt's hook {}", kGuardFile);
   const Path directory = Path(kGuardFile).parent_path();

@@ -1,11 +1,12 @@
-"""There is no power probe. Gangway's hook is removed while a host is cut off and its daemon is
-down, and the host then loses power. After a true `confirm-off`, its domain is started elsewhere.
-When the host returns, libvirt autostarts it there too. With `control`, the hook stays.
+"""There is no power probe. Gangway's hook and its notes are removed while a host is cut off and its
+daemon is down, and the host then loses power. After a true `confirm-off`, its domain is started
+elsewhere. When the host returns, libvirt autostarts it there too. With `control`, the notes stay.
 """
 
 # Open: no other host can tell this from a loss of power with no change before it.
 # Breaks: A5 H4
 
+import shutil
 import subprocess
 import sys
 
@@ -23,9 +24,10 @@ def case(lab, fleet):
     hook = lab.layout.host(A).libvirt / "etc/hooks/qemu.d/gangway"
     lab.command("strike", "partition", A)
     lab.command("strike", "kill", A)
+    hook.unlink()
     if "control" not in sys.argv:
-        hook.unlink()
-    subprocess.run(["sync", hook.parent], check=True)
+        shutil.rmtree(lab.layout.host(A).libvirt / "etc/gangway")
+    subprocess.run(["sync", "--file-system", hook.parent], check=True)
     fleet.cut_power(A)
     wait_for(lambda: attempt(lab, "host", "confirm-off", A)[0] == 0)
     if not soon(lambda: fleet.running().get("web", A) != A, 30):

@@ -61,6 +61,23 @@ TEST_F(RecoveryTest, AConfirmationLapsesWhenTheProbeSaysOn) {
   });
 }
 
+TEST_F(RecoveryTest, AConfirmationIsWithdrawnOnlyWhenTheHostItselfAnswers) {
+  test([&]() -> Task<> {
+    const auto reconciler = coordinator().reconciler();
+    co_await go_away("r2-h02");
+    co_await confirm_off("r2-h02");
+    racks_->set_still_listed("r2-h02", true);
+    co_await eventually([&] { return reconciler->cluster.racks.live("r2-h02"); });
+    co_await sleep(1s);
+    racks_->set_still_listed("r2-h02", false);
+    co_await go_away("r2-h02");
+    EXPECT_TRUE(reconciler->cluster.is_known_off("r2-h02"));
+
+    racks_->set_away("r2-h02", false);
+    co_await eventually([&] { return control_->ledger.power.find("r2-h02") == nullptr; });
+  });
+}
+
 TEST_F(RecoveryTest, ALostGuestIsStoppedAtOnceAndOutlastsTheCoordinatorAndACordon) {
   test([&]() -> Task<> {
     for (const auto* rack : {"r1", "r2", "r3"}) co_await cordon(rack);

@@ -72,13 +72,15 @@ void lose_power(Machine& machine) {
     domain.excused |= domain.wish == Wish::kSuspended;
     if (domain.managed) domain.wish = Wish::kStopped;
   }
-  // So does one whose arriving copy had just ended with its daemon, since nobody is left to say so.
+  // So does one whose arriving copy had just ended with its daemon, or been refused, since nobody
+  // is left to say so.
   for (const Qemu& qemu : qemus()) {
-    if (qemu.machine != &machine || !qemu.arriving || !qemu.hold) continue;
+    if (qemu.machine != &machine || !qemu.hold) continue;
     Domain& domain = domains().at(qemu.uuid);
     for (const GuestRecord& record : records_of(qemu.uuid)) {
-      const bool is_bound_here = record.move().destination() == machine.name ||
-                                 (record.owner() == machine.name && record.has_uncommitted());
+      const bool is_bound_here = (qemu.arriving && record.move().destination() == machine.name) ||
+                                 (record.owner() == machine.name && record.has_uncommitted() &&
+                                  (qemu.arriving || record.uncommitted().awaits_arrival()));
       domain.excused |= is_bound_here && domain.wish == Wish::kSuspended;
     }
   }

@@ -30,13 +30,13 @@ a place with a libvirt or a control host is not safe. The page takes a "safe" ba
 | a source, about what it sent | `dedup/resend_count.cc` | it is left out of the merge | the arrivals are also known to two hosts of the rack |
 | a host, in a survey or to `doctor` | `rack/leader.cc`, `doctor/checkup.cc` | the plan does without it; a finding | only the plan's quality suffers |
 | the power probe | `fencing.cc` | unknown, which is not off | |
-| a member or a control daemon | `store_quorum.cc` | it is down; **fixed:** a DNS name may be any IP address of its rack | it is not counted on |
+| a member or a control daemon | `store_quorum.cc` | it is down; **fixed:** a DNS name may be any IP address of its rack, and one boot id is one machine | it is not counted on |
 | the store, to a coordinator | `coordinator.cc`, `leader_term.cc`, `api/metrics.cc` | it may have been replaced; a write may yet happen | it answers nothing but an `unconfirmed` status, and keeps the room |
 | the ledger, after the root | `fenced_client.cc` | undecided, also if the record is missing or older | the guest stays paused, and is listed so |
 | a dedup server, a holder of a page, a mirror | `transfer/`, `replication/writer.cc` | a miss; the next mirror | pages are checked by digest, and a commit names only synced hosts |
 | QEMU, as it is resumed | `libvirt/domain.cc` | it may have run | the source's copy is not used again |
 | libvirtd, as a copy is ended | `libvirt/domain.cc`, `keeper.cc` | the copy is still there | it is tried again; only a copy that owns no disk is killed |
-| QEMU's events, at a cancel | `migration/attempt.cc` | nobody else has paused it | **not safe:** if libvirtd fails just then, a suspend during the move is undone |
+| QEMU's events, at a cancel | `migration/attempt.cc` | **fixed:** the domain is as its watch last saw it | a suspend is repeated when libvirtd is back. One in the last 50 ms, or after QEMU may stop the guest itself, is not seen |
 
 ## A record that is missing or unreadable
 
@@ -44,16 +44,16 @@ No transaction can depend on an unreadable record (`watch_cache.h`), and `status
 
 | record | if it is missing | if it is unreadable |
 |---|---|---|
-| guest | its host leaves it running or paused, as unmanaged | it is left alone. Hosts that it may name keep their logs, and are not safe. **Fixed:** it counts for its group by its last version, if this coordinator saw one, and its drain is `INCOMPLETE` |
+| guest | its host leaves it running or paused, as unmanaged | it is left alone. Hosts that it may name keep their logs, and are not safe. **Fixed:** it counts for its group by its last version, or else for every group, and its drain is `INCOMPLETE` |
 | saved domain | as if unreadable | a boot elsewhere fails, and is tried again. **Fixed:** an arrival waits for it |
 | host | it has no room, and proves no loss | no host is safe, and no domain leaves its host. **Fixed:** commands name it, its guests are `unknown`, and its repair is noticed |
 | place | no cordon, no cap | cordoned, at the lowest cap. **Fixed:** for the choice of mirrors too |
 | group | no rules | its guests stay. **Fixed:** `group delete` fails |
 | drain | hosts keep its logs, unless it is known to be retired | its moves are aborted, and its cordons stay. **Fixed:** no older drain passes for the latest |
-| move | its outcome is in the guest's record | it is in no count of its drain's report |
+| move | its outcome is in the guest's record | **fixed:** the report says that its counts may lack it. "Safe" and the result go by the guests' records alone |
 | dispute | none | no host is safe. **Fixed:** it stands, and restarts wait |
 | power | no proof | no proof, and none can be written |
-| settings | that host has not started yet | **fixed:** nothing is relaxed, and its host writes it again. A coordinator that never saw it goes by the others |
+| settings | that host has not started yet | **fixed:** nothing is relaxed, and its host writes it again. A coordinator that never saw it restarts no domain, and removes no surplus replica |
 | coordinator, heartbeat, silent racks | an election | **fixed:** written again |
 | a rack's leader | an election | the rack has no leader, and its hosts are silent |
 | leftover, notices | the definition is kept | the call fails, and is repeated |

@@ -3,5 +3,5 @@ Cause: safe. State: fixed.
 
 **How it showed.** Found by reading. A control host that is known by a DNS name also had guests, under an IP address. A drain of that host alone was called safe while another member was down.
 **What caused it.** Machines are matched by the text of their addresses.
-**The fix.** If one address is a name and the other a number, the control host may be any host of its rack. So a drain of such a host is refused when the store could not spare that member. Two names or two numbers of one machine still pass for two machines.
+**The fix.** If one address is a name and the other a number, the control host may be any host of its rack. So a drain of such a host is refused when the store could not spare that member.
 **The test.** `tests/integration/control/store_quorum_test.cc::AMemberWithADnsNameMayBeAnyHostOfItsRackThatHasAnIpAddress`

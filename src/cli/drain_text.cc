@@ -246,6 +246,11 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("BROKEN PROMISE: {} left changed pages unread. See `gangway status`.\n",
                         counted(moves.broken_promises(), "move"));
   }
+  if (moves.unreadable() > 0) {
+    text +=
+        fmt::format("These counts may lack {} whose record is unreadable. See `gangway status`.\n",
+                    counted(moves.unreadable(), "move"));
+  }
   if (moves.pauses_cancelled() > 0) {
     text +=
         fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));

@@ -12,6 +12,15 @@ constexpr Duration kDiskReportDelay = 3s;  // a host looks at its disk every two
 // A host makes a new report only when its free space has changed by an eighth.
 constexpr double kTrustedShare = 7.0 / 8;
 
+// The key of a guest's record that this host has never been able to read, or empty. That guest may
+// be of any group, on any host, and moving.
+std::string unknown_guest(const ledger::Ledger& ledger) {
+  for (const auto& [name, entry] : ledger.guests.unreadable()) {
+    if (!entry.replaced) return ledger.guests.key(name);
+  }
+  return "";
+}
+
 }  // namespace
 
 ClusterView::Reservation ClusterView::reserve(const std::string& host,
@@ -90,7 +99,8 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
 
 bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return free_memory(host) >= guest.memory_bytes() &&
-         !(is_exclusive(guest.group()) && exclusive_groups(host).contains(guest.group())) &&
+         !(is_exclusive(guest.group()) &&
+           (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
          can_run(guest.name(), host);
 }
 
@@ -147,8 +157,16 @@ bool ClusterView::is_exclusive(const std::string& group) const {
   return record != nullptr ? record->separate_hosts() : records.groups.unreadable().contains(group);
 }
 
+std::string ClusterView::what_hides_group(const std::string& group) const {
+  if (records.groups.unreadable().contains(group)) return records.groups.key(group);
+  const auto* record = records.groups.find(group);
+  const bool has_rules =
+      record != nullptr && (record->separate_hosts() || record->max_moving() > 0);
+  return has_rules ? unknown_guest(ledger) : "";
+}
+
 bool ClusterView::may_move_more(const std::string& group) const {
-  if (records.groups.unreadable().contains(group)) return false;
+  if (!what_hides_group(group).empty()) return false;
   const auto* record = records.groups.find(group);
   if (record == nullptr || record->max_moving() == 0) return true;
   uint32_t moving = records.moving_in(group) + value_at(ordered_in_group_, group);

@@ -68,6 +68,8 @@ class ClusterView {
   Names exclusive_groups(const std::string& host) const;
   bool is_exclusive(const std::string& group) const;
   bool may_move_more(const std::string& group) const;
+  // The key of an unreadable record without which the group's rules cannot be kept, or empty.
+  std::string what_hides_group(const std::string& group) const;
   // The limit of the guest's group, if it has one, and otherwise the drain's.
   Duration max_pause(const proto::GuestDefinition& guest, const proto::Gang& gang) const;
 

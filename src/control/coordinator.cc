@@ -66,6 +66,23 @@ Task<> stand_by(net::Network& network, Records& records, ledger::Election& elect
   }
 }
 
+// After a reboot, either daemon of a machine may be the first to return. So a host stays listed
+// until it is seen in a boot that is not this one.
+void note_housemates(const ledger::Ledger& ledger, const std::string& boot_id,
+                     proto::ControlSettings& own) {
+  std::map<std::string, std::string> before;
+  for (const auto& mate : own.housemates()) before[mate.host()] = mate.boot_id();
+  own.set_boot_id(boot_id);
+  own.clear_housemates();
+  for (const auto& [host, stored] : ledger.hosts.all()) {
+    const std::string& boot = stored.record.boot_id();
+    if (boot.empty() || (boot != boot_id && boot != value_at(before, host))) continue;
+    proto::ControlSettings::Housemate& mate = *own.add_housemates();
+    mate.set_host(host);
+    mate.set_boot_id(boot);
+  }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
@@ -92,15 +109,24 @@ void Coordinator::adopt_safest_settings() {
     settings_.copies = std::max(settings_.copies, each.copies());
     settings_.restart_domains &= each.restart_domains();
   }
+  settings_.unknown.clear();
+  for (const auto& [name, entry] : records_.settings.unreadable()) {
+    if (!entry.replaced && name != network_.identity().name && is_control_host(name))
+      settings_.unknown = records_.settings.key(name);
+  }
+}
+
+// A host that has left the store's members is no control host any more.
+bool Coordinator::is_control_host(const std::string& name) const {
+  const etcd::Members& members = own_settings_.store_members;
+  return members.contains(name) || !members.contains(network_.identity().name);
 }
 
 std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const {
   const std::string& self = network_.identity().name;
-  const etcd::Members& members = own_settings_.store_members;
   std::map<std::string, proto::ControlSettings> all;
   for (const auto& [name, stored] : records_.settings.all()) {
-    // A host that has left the store's members is no control host any more.
-    if (members.contains(name) || !members.contains(self)) all[name] = stored.record;
+    if (is_control_host(name)) all[name] = stored.record;
   }
   all[self].set_address(network_.address());
   all[self].set_rack(own_settings_.rack);
@@ -136,7 +162,8 @@ Task<> Coordinator::publish_settings() {
   for (;; co_await sleep(kLookEvery)) {
     co_await records_.ledger.cache.changed().until(
         [&] { return records_.ledger.cache.revision() != 0; });
-    const proto::ControlSettings own = all_settings().at(self);
+    proto::ControlSettings own = all_settings().at(self);
+    note_housemates(records_.ledger, own_settings_.boot_id, own);
     adopt_safest_settings();
     const proto::ControlSettings& stored = value_at(records_.settings.all(), self).record;
     if (stored.SerializeAsString() == own.SerializeAsString()) continue;
@@ -151,6 +178,7 @@ Task<> Coordinator::run() {
   spawn("publishing this host's settings", publish_settings());
   for (;;) {
     const ledger::Term term = co_await election_.win();
+    adopt_safest_settings();
     const auto reconciler =
         std::make_shared<Reconciler>(settings_, records_, election_, term, network_);
     reconciler_ = reconciler;

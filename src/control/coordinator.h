@@ -43,6 +43,7 @@ class Coordinator {
  private:
   Task<> publish_settings();
   void adopt_safest_settings();
+  bool is_control_host(const std::string& name) const;
   std::map<std::string, proto::ControlSettings> all_settings() const;  // by control host
 
   net::Network& network_;

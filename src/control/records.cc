@@ -238,6 +238,12 @@ uint32_t Records::moving_in(std::string_view group) const {
   return value_at(moving_in_, as_key(group));
 }
 
+size_t Records::unreadable_moves_of(std::string_view gang) const {
+  return std::ranges::count_if(ledger.moves.unreadable(), [&](const auto& each) {
+    return !each.second.replaced || each.second.replaced->gang() == gang;
+  });
+}
+
 const Names& Records::moves_of(std::string_view gang) const {
   return value_at(moves_of_, as_key(gang));
 }

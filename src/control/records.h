@@ -77,7 +77,8 @@ class Records {
   // When this host last saw the guest change its state or its instance; long ago if it has not.
   Time started_at(const std::string& guest) const;
   uint32_t moving_in(std::string_view group) const;
-  const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
+  const Names& moves_of(std::string_view gang) const;       // tombstones are under ""
+  size_t unreadable_moves_of(std::string_view gang) const;  // those that may be its, too
 
   const std::map<proto::GuestRecord::State, uint32_t>& states() const { return states_; }
   uint32_t images() const { return images_; }

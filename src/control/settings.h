@@ -16,6 +16,10 @@ struct Settings {
   etcd::Members store_members;           // so that no drain takes a majority of them away
   std::string rack;                      // in which this control host stands, or empty
   bool restart_domains = true;  // whether the domains of a host that is off are started elsewhere
+  std::string boot_id;          // of this control host
+  // The key of another control host's settings, if this one has never been able to read them. They
+  // may ask for more copies, or forbid restarts. The coordinator sets it.
+  std::string unknown;
 };
 
 }  // namespace gangway::control

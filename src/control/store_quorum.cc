@@ -16,6 +16,16 @@ bool cannot_be_compared(std::string_view a, std::string_view b) {
   return !a.empty() && !b.empty() && is_numeric(a) != is_numeric(b);
 }
 
+// One machine may have several addresses, but has one kernel. As in is_same_machine(), a trial on
+// loopback addresses is taken for several machines; so are containers that name different racks.
+bool shares_a_kernel(const proto::ControlSettings& control, const proto::HostRecord& host) {
+  if (control.address().starts_with("127.")) return false;
+  if (!control.rack().empty() && control.rack() != host.rack()) return false;
+  return (!host.boot_id().empty() && control.boot_id() == host.boot_id()) ||
+         std::ranges::any_of(control.housemates(),
+                             [&](const auto& mate) { return mate.host() == host.name(); });
+}
+
 struct Pings {
   Names answered;
   size_t open = 0;
@@ -65,9 +75,10 @@ bool StoreQuorum::is_in(const Places& places, const std::string& name,
   const proto::ControlSettings& control = value_at(records_.settings.all(), name).record;
   return places.racks.contains(control.rack()) ||
          std::ranges::any_of(places.hosts, [&](const std::string& host) {
-           const std::string& own = records_.ledger.hosts.find(host)->address();
-           return host == name || is_same_machine(address, own) ||
-                  is_same_machine(control.address(), own) ||
+           const proto::HostRecord& record = *records_.ledger.hosts.find(host);
+           const std::string& own = record.address();
+           return host == name || shares_a_kernel(control, record) ||
+                  is_same_machine(address, own) || is_same_machine(control.address(), own) ||
                   (control.rack() == records_.rack_of(host) &&
                    cannot_be_compared(control.address(), own));
          });

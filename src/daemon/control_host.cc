@@ -20,7 +20,9 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   self.set_name(config.name);
   self.set_api_address(host.api_address);
   ledger::Election election(ledger, self);
-  control::Coordinator coordinator(network, ledger, election, host.coordinator);
+  control::Settings settings = host.coordinator;
+  settings.boot_id = config.boot_id;
+  control::Coordinator coordinator(network, ledger, election, std::move(settings));
   api::Service service(coordinator, ledger, election, network);
   control::OwnUplink uplink(network, coordinator.records(), host.api_address, host.members);
   api::Server server(credentials, std::bind_front(&api::Service::answer, &service),

@@ -132,6 +132,27 @@ def test_a_domain_is_paused_afterwards_only_if_its_user_suspended_it(lab):
     assert [copy.state for copy in fleet.copies(name).values()] == ["running"]
 
 
+def test_a_suspend_in_the_last_rounds_outlasts_a_restart_of_libvirtd(lab):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "web")
+    with in_last_rounds(lab, guest) as (drain, _):
+        guest.domain.suspend()
+        wait_for(lambda: "suspended during its move" in fleet.log(SOURCE), 120)
+        lab.command("strike", "kill-libvirtd", SOURCE)
+        cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+        cancelling.start()
+        wait_for(lambda: "cancelling a domain's migration" in fleet.log(SOURCE), 120)
+        lab.command("undo", "kill-libvirtd")
+    cancelling.join()
+    drain.wait(300)
+    fleet._connections.pop(SOURCE, None)
+    wait_for(lambda: lab.vms()["web"]["state"] == "suspended", 120)
+    assert guest.states() == {"r01": "paused"}
+    fleet.domain(SOURCE, "web").resume()
+    fleet.drain("r01")
+    assert guest.states() == {"r02": "running"}
+
+
 @pytest.mark.skipif("GANGWAY_LAB_OVERLAY" in os.environ, reason="from QEMU 8 on it cannot be moved")
 def test_a_guest_whose_memory_qemu_skips_runs_through_its_last_rounds(lab):
     fleet = patient_fleet(lab)

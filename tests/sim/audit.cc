@@ -337,11 +337,10 @@ void audit_freshness(const api::Drain& answer, Time since) {
   require(finished == finished_at.end() || finished->second >= since,
           "a client is told that a drain is open, {} after it finished",
           format_duration(finished == finished_at.end() ? 0s : now() - finished->second));
-  if (world().damages_records) return;  // a move whose record is unreadable is in no count
   const auto committed =
       std::ranges::count_if(committed_at[answer.id()], [&](Time time) { return time < since; });
-  require(answer.moves().committed() >= committed, "a client is told of {} commits, after {}",
-          answer.moves().committed(), committed);
+  require(answer.moves().committed() + answer.moves().unreadable() >= committed,
+          "a client is told of {} commits, after {}", answer.moves().committed(), committed);
 }
 
 void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {

@@ -1,5 +1,6 @@
 #include "support/simulated_racks.h"
 
+#include "ledger/rules/aliases.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway {
@@ -8,6 +9,7 @@ namespace {
 using proto::ChangeGuest;
 using proto::GuestRecord;
 
+constexpr char kAnswerKey[] = "0123456789abcdef0123456789abcdef";
 constexpr size_t kMovesAtOnce = 4;
 constexpr double kSamplesPerGuest = 256;
 constexpr uint32_t kMaxParts = 64;  // of one of those, when a survey wants more
@@ -49,6 +51,7 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
   record.set_address("127.0.0.1:1");  // nothing listens there
   record.set_memory_bytes(racks_.at(record.rack()).host_memory);
   record.set_boot_id(hosts_.at(host).boot_id);
+  record.set_answer_key(kAnswerKey);
   return record;
 }
 
@@ -90,7 +93,10 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
         if (!request.needs().empty()) co_await sleep(needs_take);
         proto::LibvirtAnswers reply;
         for (const std::string& host : request.hosts()) {
-          if (!hosts_.at(host).away) reply.add_answers()->set_host(host);
+          if (hosts_.at(host).away) continue;
+          proto::LibvirtAnswer& answer = *reply.add_answers();
+          answer.set_host(host);
+          ledger::sign_answer(request, request, host, kAnswerKey, answer);
         }
         co_return reply;
       });

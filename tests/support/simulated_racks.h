@@ -51,6 +51,10 @@ class SimulatedRacks {
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).sync_request.cap_bits_per_second();
   }
+  bool is_told_of_cordon(const std::string& host) const {
+    const auto& cordoned = racks_.at(hosts_.at(host).rack).sync_request.cordoned();
+    return std::ranges::count(cordoned, host) != 0;
+  }
   double cpu_cores(const std::string& rack) const {  // of its one open drain
     const auto& gangs = racks_.at(rack).sync_request.gangs();
     return gangs.empty() ? 0 : gangs[0].cpu_cores();

@@ -129,9 +129,15 @@ bool ImageReplicas::is_stable(const std::string& host) const {
   return now() >= cluster_.racks.health(host).since + kStableAfter;
 }
 
-// A commit needs as many as its drain began with, whatever the setting is now.
+// A commit needs as many as its drain began with, whatever the setting is now. And no replica
+// is one too many while a control host's settings are unknown.
 size_t ImageReplicas::copies_for(const proto::GuestRecord& guest) const {
-  return std::max<size_t>(cluster_.settings.copies, guest.uncommitted().copies());
+  const size_t copies = std::max(cluster_.settings.copies, guest.uncommitted().copies());
+  if (cluster_.settings.unknown.empty()) return copies;
+  const auto stays = [&](const std::string& host) {
+    return is_sound(host) && !is_leaving(guest, host);
+  };
+  return std::max<size_t>(copies, std::ranges::count_if(guest.image().hosts(), stays));
 }
 
 // Its guest is being deleted, or has run with a writable disk. So it holds the tenant's secrets for

@@ -285,6 +285,13 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
       !cluster_.libvirt.knows(guest.definition())) {
     return kLookAgain;
   }
+  if (const std::string& group = guest.definition().group();
+      host.empty() && cluster_.is_exclusive(group) && !cluster_.what_hides_group(group).empty()) {
+    return wait_for(name, guest,
+                    fmt::format("a host that is known to have no guest of its group; the store's "
+                                "record {} is unreadable",
+                                cluster_.what_hides_group(group)));
+  }
   if (host.empty() && guest.definition().has_libvirt())
     return wait_for(name, guest, awaited_host(cluster_, guest));
   if (host.empty()) return wait_for(name, guest, "an uncordoned host with room for it");

@@ -17,6 +17,10 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
   if (std::string awaited = awaited_after_new_store(guest, is_insisted); !awaited.empty())
     return {.awaited = std::move(awaited)};
   if (!guest.definition().has_libvirt()) return {};
+  if (const std::string& key = cluster_.settings.unknown; !key.empty() && !is_insisted) {
+    const auto awaited = fmt::format("the store's unreadable record {} to be repaired", key);
+    return {.awaited = or_insist(awaited, guest)};  // it may forbid restarts
+  }
 
   const DomainSearch::Result* found = search_.find(guest, stopped_since);
   if (found == nullptr) return {.is_asking = true};

@@ -45,7 +45,7 @@ Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     const auto* guest = ledger.guests.find(order.guest());
     if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name) ||
-        ledger::is_uncommitted(*guest, order.id())) {
+        ledger.moves.unreadable().contains(name) || ledger::is_uncommitted(*guest, order.id())) {
       return {};
     }
     proto::MoveRecord tombstone;

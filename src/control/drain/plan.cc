@@ -161,9 +161,9 @@ class Planner {
     const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
     const std::string& group = guest.definition().group();
     const bool lacks_host = cluster_.records.rack_of(guest.owner()).empty();
-    if (!lacks_host && !cluster_.records.groups.unreadable().contains(group)) return false;
     const std::string key =
-        lacks_host ? cluster_.ledger.hosts.key(guest.owner()) : cluster_.records.groups.key(group);
+        lacks_host ? cluster_.ledger.hosts.key(guest.owner()) : cluster_.what_hides_group(group);
+    if (key.empty()) return false;
     unfit_.push_back(
         {.move = refused_move(
              guest, fmt::format("the store's record {} is unreadable; see docs/store.md", key))});

@@ -55,7 +55,9 @@ std::string awaited_by(const DrainState& state, const LeavingGuest& entry) {
   if (entry.stage == Stage::kOrdered) {
     reason = fmt::format("{} has not started its move; its log may say why", entry.source);
   } else if (reason.empty() && !state.cluster.may_move_more(group)) {
-    reason = fmt::format("its group, {}, allows no more moves at once", group);
+    const std::string key = state.cluster.what_hides_group(group);
+    reason = key.empty() ? fmt::format("its group, {}, allows no more moves at once", group)
+                         : fmt::format("the store's record {} is unreadable", key);
   }
   return reason.empty() ? "the next move" : fmt::format("{}: {}", entry.name, reason);
 }

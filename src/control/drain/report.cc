@@ -51,6 +51,7 @@ void add_moves(const Records& records, api::Drain& progress) {
   std::vector<uint64_t> pauses;
   uint64_t memory = 0;
   proto::PageCounts committed;
+  totals.set_unreadable(records.unreadable_moves_of(progress.id()));
   for (const auto& name : records.moves_of(progress.id())) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();

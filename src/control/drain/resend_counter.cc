@@ -36,7 +36,8 @@ bool may_have_resent(const DrainState& state) {
     return state.cluster.racks.last_failure_at(rack) > state.began ||
            may_have_lost_record(state, rack);
   };
-  return std::ranges::any_of(state.entered, saw_failure) ||
+  return state.cluster.records.unreadable_moves_of(state.id()) > 0 ||
+         std::ranges::any_of(state.entered, saw_failure) ||
          std::ranges::any_of(state.cluster.records.moves_of(state.id()), troubled);
 }
 
@@ -78,7 +79,8 @@ bool is_exact(const DrainState& state, const std::string& rack, const proto::Res
            move->stats().pages().lost_in_flight() == 0;
   };
   return !may_have_lost_record(state, rack) ||
-         std::ranges::all_of(moves_into(state, rack), is_known);
+         (state.cluster.records.unreadable_moves_of(state.id()) == 0 &&
+          std::ranges::all_of(moves_into(state, rack), is_known));
 }
 
 Task<> count_in_rack(const DrainState& state, std::string rack, api::Drain& summary) {

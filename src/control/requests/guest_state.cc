@@ -83,8 +83,13 @@ std::map<std::string, uint32_t> count_states(const Reconciler& reconciler) {
   const ClusterView& cluster = reconciler.cluster;
   std::map<std::string, uint32_t> counts;
   for (const auto& [state, guests] : cluster.records.states()) counts[state_name(state)] = guests;
+  Names doubtful;
+  for (const auto& [host, entry] : cluster.ledger.hosts.unreadable()) doubtful.insert(host);
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
-    if (cluster.racks.health(host).standstills.empty()) continue;
+    if (!cluster.racks.live(host) || !cluster.racks.health(host).standstills.empty())
+      doubtful.insert(host);
+  }
+  for (const std::string& host : doubtful) {
     for (const std::string& name : cluster.ledger.guests_of(host)) {
       const GuestRecord& guest = *cluster.ledger.guests.find(name);
       if (guest.owner() != host || guest.state() != GuestRecord::RUNNING) continue;

@@ -21,6 +21,11 @@ class Hold {
     replace_unsynced_file(file_, was_running ? kWasRunning : "paused");
     std::filesystem::remove(permit_);
   }
+  // Its user has suspended it in a migration job, whose end makes libvirt resume it.
+  void begin_owing_a_suspend() const {
+    replace_unsynced_file(file_, kOwesSuspend);
+    std::filesystem::remove(permit_);
+  }
   void end() const {
     replace_unsynced_file(permit_, "");
     std::filesystem::remove(file_);
@@ -29,9 +34,11 @@ class Hold {
   bool exists() const { return std::filesystem::exists(file_); }
   auto began_at() const { return std::filesystem::last_write_time(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning; }
+  bool owes_a_suspend() const { return read_file(file_) == kOwesSuspend; }
 
  private:
   static constexpr std::string_view kWasRunning = "running";
+  static constexpr std::string_view kOwesSuspend = "to be suspended";
 
   Path file_;
   Path permit_;

@@ -157,6 +157,7 @@ class Table : public KeyPrefix {
   void set(const std::string& name, const std::string& value, Revision revision,
            bool is_next) override {
     if (this->revision(name) == revision) return;
+    if (unreadable_.contains(name) && unreadable_[name].revision == revision) return;
     Record record;
     if (!record.ParseFromString(value)) return set_unreadable(name, {value, revision}, is_next);
     unreadable_.erase(name);

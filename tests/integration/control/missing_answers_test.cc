@@ -74,6 +74,100 @@ TEST_F(MissingAnswersTest, UnreadableSettingsRelaxNothing) {
   });
 }
 
+// These records have never been readable, as for a coordinator that has started since the damage.
+TEST_F(MissingAnswersTest, SettingsThatWereNeverReadMayForbidRestarts) {
+  test([&]() -> Task<> {
+    co_await damage(coordinator().records().settings.key("other"));
+    co_await depose();
+    co_await add_lost_domain("web", "r3-h02");
+    co_await eventually([&] { return !guest("web").last_error().empty(); });
+    EXPECT_THAT(guest("web").last_error(), HasSubstr("settings/other"));
+  });
+}
+
+TEST_F(MissingAnswersTest, SettingsThatWereNeverReadMayWantEveryReplica) {
+  test([&]() -> Task<> {
+    co_await drain("r1-h01", "r2");
+    co_await damage(coordinator().records().settings.key("other"));
+    co_await depose();
+    GuestRecord rich = guest("r1-h01-g01");
+    rich.mutable_image()->clear_hosts();
+    for (const char* host : {"r2-h01", "r2-h02", "r2-h03"}) rich.mutable_image()->add_hosts(host);
+    co_await put(ledger().guests.key("r1-h01-g01"), rich.SerializeAsString());
+    // By the end of a later repair, the first image has been looked at.
+    GuestRecord poor = guest("r1-h01-g02");
+    poor.mutable_image()->mutable_hosts()->RemoveLast();
+    co_await put(ledger().guests.key("r1-h01-g02"), poor.SerializeAsString());
+    co_await eventually([&] { return guest("r1-h01-g02").image().hosts_size() == 2; });
+    EXPECT_EQ(guest("r1-h01-g01").image().hosts_size(), 3);
+  });
+}
+
+TEST_F(MissingAnswersTest, AGuestThatWasNeverReadMayBeOfAnyGroupThatHasRules) {
+  test(
+      [&]() -> Task<> {
+        co_await damage(ledger().guests.key("stranger"));
+        EXPECT_EQ((co_await drain("r1-h01")).moves().committed(), 4);
+        proto::GroupRecord group;
+        group.set_name("replicas");
+        group.set_max_moving(1);
+        co_await cluster_api().set_group(group, "ada");
+        const api::Drain done = co_await drain("r1-h02");
+        EXPECT_EQ(done.moves().committed(), 0);
+        for (const auto& refusal : done.refusals())
+          EXPECT_THAT(refusal.reason(), HasSubstr("guests/stranger is unreadable"));
+
+        group.set_separate_hosts(true);
+        co_await cluster_api().set_group(group, "ada");
+        const ClusterView& cluster = coordinator().reconciler()->cluster;
+        const Names& hosts = cluster.records.hosts_in("r2");
+        for (const std::string& host : hosts)
+          EXPECT_FALSE(cluster.fits(guest("r1-h02-g01").definition(), host));
+      },
+      "replicas");
+}
+
+TEST_F(MissingAnswersTest, ADrainSaysThatItsCountsMayLackAnUnreadableMove) {
+  test([&]() -> Task<> {
+    co_await drain("r1-h01");
+    co_await damage(ledger().moves.key(ledger().moves.all().begin()->first));
+    EXPECT_EQ((co_await drain("r1-h02", "r2")).moves().unreadable(), 0);  // that was another's
+    co_await damage(ledger().moves.key("0000000000000001"));
+    EXPECT_EQ((co_await drain("r1-h03", "r3")).moves().unreadable(), 1);
+  });
+}
+
+TEST_F(MissingAnswersTest, ALeaderTakesAnUnreadableCordonForOne) {
+  test([&]() -> Task<> {
+    co_await damage(ledger().places.key("r2-h01"));
+    co_await cordon("r2-h02");
+    co_await eventually([&] { return racks_->is_told_of_cordon("r2-h02"); });
+    EXPECT_TRUE(racks_->is_told_of_cordon("r2-h01"));
+  });
+}
+
+TEST_F(MissingAnswersTest, AnUnreadableLastEventKeepsItsNumber) {
+  test([&]() -> Task<> {
+    const auto& log = coordinator().records().events;
+    co_await cordon("r2-h01");
+    const std::string last = log.all().rbegin()->first;
+    co_await damage(log.key(last));
+    co_await depose();
+    co_await cordon("r2-h02");
+    EXPECT_TRUE(log.unreadable().contains(last));
+    EXPECT_GT(log.all().rbegin()->first, last);
+  });
+}
+
+TEST_F(MissingAnswersTest, TheStatusCountsNoGuestAsRunningThatIsListedAsUnknown) {
+  test([&]() -> Task<> {
+    co_await damage(ledger().hosts.key("r1-h01"));
+    const api::Status status = co_await cluster_api().status();
+    EXPECT_EQ(status.guests().at("running"), 8);
+    EXPECT_TRUE(status.guests().contains("unknown"));
+  });
+}
+
 TEST_F(MissingAnswersTest, NoCommandTakesAnUnreadableRecordForNone) {
   test([&]() -> Task<> {
     const std::string id = (co_await drain("r1-h01")).id();

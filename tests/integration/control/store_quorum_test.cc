@@ -83,6 +83,45 @@ TEST_F(StoreQuorumTest, AMemberWithADnsNameMayBeAnyHostOfItsRackThatHasAnIpAddre
   });
 }
 
+TEST_F(StoreQuorumTest, AHostUnderAControlDaemonsKernelIsItsMachineWhateverTheirAddresses) {
+  test([&]() -> Task<> {
+    proto::ControlSettings control;
+    control.set_address("[::1]:1");  // where nothing listens
+    control.set_rack("r3");
+    control.set_boot_id("boot+");
+    co_await racks_->reboot("r3-h01");
+    // That one has rebooted since, and the control daemon has not returned.
+    control.add_housemates()->set_host("r3-h02");
+    co_await store_.put(coordinator().records().settings.key("c1"), control.SerializeAsString());
+    co_await kill_member(2);
+    co_await expect_refusal("r3-h01");
+    co_await expect_refusal("r3-h02");
+    EXPECT_TRUE((co_await drain("r3-h03")).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, AControlDaemonListsTheHostsOfItsMachineUntilTheyAreSeenElsewhere) {
+  settings_.boot_id = "boot+";
+  test([&]() -> Task<> {
+    const auto& settings = coordinator().records().settings;
+    const std::string self = control_->network.identity().name;
+    const auto lists = [&](const Names& hosts) {
+      Names found;
+      for (const auto& mate : value_at(settings.all(), self).record.housemates())
+        found.insert(mate.host());
+      return found == hosts;
+    };
+    proto::ControlSettings before_reboot;
+    before_reboot.add_housemates()->set_host("r3-h02");
+    before_reboot.mutable_housemates(0)->set_boot_id("boot");
+    co_await store_.put(settings.key(self), before_reboot.SerializeAsString());
+    co_await racks_->reboot("r3-h01");
+    co_await eventually([&] { return lists({"r3-h01", "r3-h02"}); });
+    co_await racks_->reboot("r3-h01");
+    co_await eventually([&] { return lists({"r3-h02"}); });
+  });
+}
+
 TEST_F(StoreQuorumTest, SafeIsTakenBackWhileAnotherMemberIsDown) {
   test([&]() -> Task<> {
     co_await add_hosts();

@@ -73,7 +73,7 @@ def _compare_guests(model, vms):
         expected = {
             "host": guest.host,
             "rack": model.rack_of(guest.host),
-            "state": "running",
+            "state": "suspended" if guest.state == PAUSED else "running",
             "kind": "libvirt" if guest.is_domain else "emulated",
             "memory_bytes": guest.memory,
             "tenant": guest.tenant,

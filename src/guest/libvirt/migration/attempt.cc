@@ -56,8 +56,15 @@ bool Attempt::check() {
   std::unique_lock lock(mutex_);
   if (change_.empty() && is_watched_) change_ = describe_change(seen);
   const std::string change = change_;
+  const bool is_sure = !may_stop_ || !saved_run_state_.empty();
   lock.unlock();
-  if (change.empty()) return at_begin_.state == VIR_DOMAIN_RUNNING && !is_paused_by_others(seen);
+  if (change.empty()) {
+    if (at_begin_.state != VIR_DOMAIN_RUNNING) return false;
+    const bool is_suspended = is_paused_by_others(seen);
+    if (is_sure && !was_seen_suspended_.exchange(is_suspended) && is_suspended)
+      spdlog::info("a domain has been suspended during its move");
+    return !is_suspended;
+  }
   cancel();
   throw Error(Error::kConflict, "{}", change);
 }
@@ -125,6 +132,8 @@ bool Attempt::cancel() {
   is_watched_ = false;
   if (!images_.put_back(/*is_saving=*/true) && can_stay_paused() && !images_.put_back())
     return has_ended_ = stays_paused_ = true;
+  // If libvirtd fails, what the watch saw last is all that is known.
+  const bool was_suspended = was_seen_suspended_ && !stopped_early_;
   std::optional<Seen> before;
   try {
     if (at_begin_.state == VIR_DOMAIN_RUNNING) before = events_.look();
@@ -133,13 +142,16 @@ bool Attempt::cancel() {
   }
   end_job();
   has_ended_ = true;
-  if (!before || before->state.state != VIR_DOMAIN_PAUSED) return false;
+  if (!before) return owes_a_suspend_ = stays_paused_ = was_suspended;
+  if (before->state.state != VIR_DOMAIN_PAUSED) return false;
+  stays_paused_ = was_suspended;
   try {
     before->events = events_.look().events;  // those that explain the pause have all come by now
     stays_paused_ = stays_stopped(*before);
     if (stays_paused_) job_->suspend();
     if (has_event(*before, "GUEST_PANICKED")) finish_restart();
   } catch (const Error& error) {
+    owes_a_suspend_ = stays_paused_;
     spdlog::warn("cancelling a domain's migration: {}", error.what());
   }
   return stays_paused_;

@@ -35,6 +35,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Ends the job. Returns whether somebody else has paused the domain in it, which then stays so.
   // So does one that would run on another's image; its job ends with this object.
   bool cancel();
+  // After cancel(): libvirtd has failed, so it has resumed that domain, or will when it returns.
+  bool owes_a_suspend() const { return owes_a_suspend_; }
 
  private:
   using Seen = QemuEvents::Seen;
@@ -54,6 +56,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::atomic<bool> may_stop_ = false;
   std::atomic<bool> stopped_early_ = false;
   std::atomic<bool> is_watched_ = true;
+  std::atomic<bool> was_seen_suspended_ = false;  // when QEMU had no cause to stop it
+  std::atomic<bool> owes_a_suspend_ = false;
 
   std::mutex ending_;  // for the next two
   bool has_ended_ = false;

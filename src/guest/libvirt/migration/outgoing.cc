@@ -272,8 +272,10 @@ void Outgoing::cancel() {
   if (!attempt_) return;
   const bool stays_paused = attempt_->cancel();
   if (attempt_->has_stopped_early()) starts_late_ = true;
+  const bool owes_a_suspend = attempt_->owes_a_suspend();
   attempt_.reset();
   if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
+  if (owes_a_suspend) hold_.begin_owing_a_suspend();
   if (!hold_.exists()) images_.settle();  // or else whoever ends the hold does
 }
 

@@ -207,9 +207,9 @@ void Member::start_bootstrap() {
   start(settings_.members, "--initial-cluster-state=new");
 }
 
-void Member::start_empty(const Members& cluster, bool as_learner) {
+void Member::start_empty(const Members& cluster, std::optional<uint64_t> learner) {
   replace_log();
-  files_.set_has_no_vote(as_learner);
+  if (learner) files_.note_learner(*learner);
   start(cluster, "--initial-cluster-state=existing");
 }
 

@@ -27,7 +27,7 @@ class Member {
   void start_from_log(bool alone = false);  // see proto::StartMember
   // Each sets the log aside first. `cluster` is every member that the store has at that moment.
   void start_bootstrap();
-  void start_empty(const Members& cluster, bool as_learner);
+  void start_empty(const Members& cluster, std::optional<uint64_t> learner);
   void check_can_start_empty() const;
   void stop();
   bool running();

@@ -12,7 +12,7 @@ namespace {
 
 const char* const kTurnKey = "/gangway/store/rejoining";  // its value is a member's name
 // A supervisor removes its member only this soon after it has renewed its turn. Another takes that
-// turn much later, so that the two never act at once.
+// turn much later. For a request that is late all the same, see remove_silent_voter().
 constexpr Duration kTurnLasts = 7s;
 constexpr Duration kTurnLapses = 20s;
 
@@ -83,12 +83,29 @@ Task<> Membership::take_turn(const std::set<std::string>& answering) {
     if (now() < idle_since_ + kTurnLapses)
       throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.value);
     spdlog::warn("{} has fallen silent while it was rejoining, and loses its turn", turn.value);
+    co_await remove_silent_voter(turn.value);
   }
   take.expect[kTurnKey] = turn.revision;
   outcome = co_await all_.transact(take);
   // A second copy of the request finds what the first has written.
   if (!outcome.succeeded && outcome.found[kTurnKey].value != settings_.name)
     throw Error(Error::kConflict, "another member has taken the turn to rejoin");
+}
+
+// Its supervisor may have been paused or cut off just as it asked for this. That request must find
+// nothing to remove if it arrives while another member is out.
+Task<> Membership::remove_silent_voter(std::string name) {
+  const Json listed = co_await entries();
+  const auto votes = [](const Json& entry) { return !entry.value("isLearner", false); };
+  const size_t voters = std::ranges::count_if(listed, votes);
+  if (voters <= 3 || voters != settings_.members.size()) co_return;  // none can be spared
+  for (const Client::MemberHealth& member : co_await all_.health()) {
+    if (member.name != name || member.voting) continue;
+    for (const Json& entry : listed) {
+      if (is_at(entry, settings_.members.at(name)))
+        co_await all_.call("/v3/cluster/member/remove", Json{{"ID", entry.at("ID")}}.dump());
+    }
+  }
 }
 
 // A member that has lost its turn gets its seat back, under an id that no disk has. It is then like
@@ -115,7 +132,7 @@ Task<> Membership::undo_others_rejoin() {
   co_await all_.call("/v3/cluster/member/add", seat.dump());
 }
 
-Task<Members> Membership::replace(std::set<std::string> answering) {
+Task<Membership::Seat> Membership::replace(std::set<std::string> answering) {
   // A member of this name at another address is the machine that this one replaces.
   const auto is_own = [&](const Json& entry) {
     return is_at(entry, settings_.members.at(settings_.name)) ||
@@ -139,7 +156,7 @@ Task<Members> Membership::replace(std::set<std::string> answering) {
   const Json learner = {{"peerURLs", {peer_url(settings_.members.at(settings_.name))}},
                         {"isLearner", true}};
   const Json added = co_await all_.call("/v3/cluster/member/add", learner.dump());
-  co_return configured(added.at("members"));
+  co_return Seat{configured(added.at("members")), number_in(added.at("member"), "ID")};
 }
 
 Task<> Membership::promote() {

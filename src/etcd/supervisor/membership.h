@@ -13,13 +13,18 @@ class Membership {
  public:
   Membership(const SupervisorSettings& settings, net::Credentials& credentials);
 
+  struct Seat {
+    Members members;
+    uint64_t learner = 0;  // its id
+  };
+
   // Removes this host's member, which must be stopped, and adds a learner in its place. Returns
   // the members that the store then has.
   //
   // Members take turns at this, from here until finish_rejoin(), so that the store is never more
   // than one voter short. plan_recovery() counts on that. The turn of a supervisor that has long
   // not been among those `answering` is taken from it.
-  Task<Members> replace(std::set<std::string> answering);
+  Task<Seat> replace(std::set<std::string> answering);
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
@@ -46,6 +51,7 @@ class Membership {
 
  private:
   Task<> take_turn(const std::set<std::string>& answering);
+  Task<> remove_silent_voter(std::string name);
   Task<> undo_others_rejoin();
   Task<nlohmann::json> entries();
   Task<nlohmann::json> entry_of(std::string name);

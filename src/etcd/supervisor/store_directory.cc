@@ -105,7 +105,7 @@ void StoreDirectory::check_room(Room room) const {
 }
 
 void StoreDirectory::note_caught_up() {
-  set_has_no_vote(false);
+  forget_learner();
   replace_unsynced_file(etcd() / "witness", "");
   replace_file(path_ / "current", stamp());
   if (!fs::exists(path_ / "previous")) return;
@@ -114,10 +114,20 @@ void StoreDirectory::note_caught_up() {
   fs::remove_all(path_ / "discarded");
 }
 
-bool StoreDirectory::has_no_vote() const { return fs::exists(etcd() / "learner"); }
+// An empty etcd takes whichever seat has its address. If it starts so late that it has lost its
+// turn, that is a voter's.
+bool StoreDirectory::has_no_vote() const {
+  if (!fs::exists(etcd() / "learner")) return false;
+  const std::string noted = read_file(etcd() / "learner");  // empty, from an earlier release
+  const uint64_t taken = read_member_id(etcd());
+  return noted.empty() || taken == 0 || noted == std::to_string(taken);
+}
 
-void StoreDirectory::set_has_no_vote(bool has_no_vote) {
-  if (has_no_vote) return replace_file(etcd() / "learner", "");
+void StoreDirectory::note_learner(uint64_t id) {
+  replace_file(etcd() / "learner", std::to_string(id));
+}
+
+void StoreDirectory::forget_learner() {
   if (fs::remove(etcd() / "learner")) sync_directory(etcd());
 }
 

@@ -36,9 +36,10 @@ class StoreDirectory {
   // To be called once the member is up to date. It removes the log that was set aside.
   void note_caught_up();
 
-  // Whether the store is known to have this member only as a learner.
+  // Whether the store is known to have this member only as a learner. Only while etcd is stopped.
   bool has_no_vote() const;
-  void set_has_no_vote(bool has_no_vote);
+  void note_learner(uint64_t id);
+  void forget_learner();
 
   // Which store the log belongs to, and how far that store had come. It is set aside with the log.
   // Empty if it was never saved, or is damaged. Any thread may save it.

@@ -96,7 +96,7 @@ class Supervisor {
     } else if (!files_.is_current() && !rejoined_ && now() > started_ + kMaxCatchUp) {
       member_.stop();
     } else if (health.learner) {
-      files_.set_has_no_vote(false);  // first, since the answer may be lost
+      files_.forget_learner();  // first, since the answer may be lost
       co_await membership_.promote();
     }
   }
@@ -147,12 +147,12 @@ class Supervisor {
     if (state_id != state_id_) co_return;
     const auto answering = std::views::keys(peers);
     const std::set<std::string> names(answering.begin(), answering.end());
-    const Members cluster = co_await membership_.replace(names);
+    const Membership::Seat seat = co_await membership_.replace(names);
     if (state_id != state_id_)
       co_return;  // the majority has gone: the recovery leader is in charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
     renew_state_id();
-    member_.start_empty(cluster, /*as_learner=*/true);
+    member_.start_empty(seat.members, seat.learner);
   }
 
   // The majority may serve an empty store or a backup, and this log may be the real one.
@@ -272,7 +272,7 @@ class Supervisor {
     if (order.how() == proto::StartMember::BOOTSTRAP) {
       member_.start_bootstrap();
     } else if (order.how() == proto::StartMember::EMPTY) {
-      member_.start_empty(cluster, /*as_learner=*/false);
+      member_.start_empty(cluster, /*learner=*/std::nullopt);
       // Two empty members that start together each wait for the other's answer, for ever.
       while (state_id == state_id_ && member_.running() && now() < started_ + kMaxWaitForMember &&
              co_await try_await(membership_.as_seen_by(settings_.name))) {

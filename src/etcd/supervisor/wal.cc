@@ -81,6 +81,8 @@ class LogReader {
     return snapshot_.index <= state_.commit() ? std::max(last_entry_, snapshot_) : last_entry_;
   }
 
+  uint64_t member() const { return member_; }
+
   // `file` is the segment that was read last. A torn write at its end is cut off.
   void append_commit(const File& file) const {
     proto::WalState state = state_;
@@ -121,10 +123,13 @@ class LogReader {
       snapshot_ = {at.term(), at.index()};
       return true;
     }
+    if (proto::WalMetadata own; record.type() == kMetadata && own.ParseFromString(record.data()))
+      member_ = own.member();
     return record.type() == kMetadata || record.type() == kCrc;
   }
 
   uint32_t crc_ = 0;
+  uint64_t member_ = 0;
   LogEnd last_entry_;
   LogEnd snapshot_;
   proto::WalState state_;
@@ -172,6 +177,12 @@ void check_etcd_version(std::string_view printed) {
 LogEnd read_log_end(const Path& etcd_data) {
   LogReader reader;
   return read_segments(last_segments(etcd_data), reader) ? reader.end() : LogEnd{.damaged = true};
+}
+
+uint64_t read_member_id(const Path& etcd_data) {
+  LogReader reader;
+  read_segments(last_segments(etcd_data), reader);  // each begins with it
+  return reader.member();
 }
 
 void commit_whole_log(const Path& etcd_data) {

@@ -35,6 +35,9 @@ void check_etcd_version(std::string_view printed);
 // Blocks.
 LogEnd read_log_end(const Path& etcd_data);
 
+// The id of the member whose log that is, or 0 if the log does not say. Blocks.
+uint64_t read_member_id(const Path& etcd_data);
+
 // Marks every entry in the log of a stopped etcd as committed. `etcd --force-new-cluster` drops the
 // others, though the last of them may have been acknowledged. Blocks.
 void commit_whole_log(const Path& etcd_data);

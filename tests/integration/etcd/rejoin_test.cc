@@ -11,6 +11,14 @@ Task<Json> members_of(StoreCluster& cluster) {
   co_return (co_await cluster.etcd().call("/v3/cluster/member/list", "{}", 60s)).at("members");
 }
 
+Task<Json> seat_of(StoreCluster& cluster, int member) {
+  const std::string url = peer_url(cluster.members().at(StoreCluster::name(member)));
+  for (const Json& each : co_await members_of(cluster)) {
+    if (each.at("peerURLs") == Json::array({url})) co_return each;
+  }
+  co_return Json();
+}
+
 Task<> reboot(StoreCluster& cluster, int member) {
   cluster.cut_power(member);
   std::filesystem::remove(cluster.disk(member) / "store/current");  // which healthy() looks for
@@ -26,10 +34,7 @@ Task<> die_as_a_learner(StoreCluster& cluster, int member) {
   std::filesystem::remove(cluster.disk(member) / "store/current");
   co_await cluster.put("/gangway/store/rejoining", name);
   for (;; co_await sleep(100ms)) {
-    Json entry;
-    for (const Json& each : co_await members_of(cluster)) {
-      if (each.at("peerURLs") == urls) entry = each;
-    }
+    Json entry = co_await seat_of(cluster, member);
     if (!entry.is_null() && entry.value("isLearner", false)) co_return;
     const Json request =
         entry.is_null() ? Json{{"peerURLs", urls}, {"isLearner", true}} : Json{{"ID", entry["ID"]}};
@@ -53,6 +58,51 @@ TEST(Supervisor, AMemberThatDiedWhileRejoiningDoesNotBlockTheOthers) {
     cluster.start(4);
     co_await cluster.healthy(5);
     EXPECT_EQ(co_await cluster.get("key"), "kept");
+  });
+}
+
+Task<size_t> voters_of(StoreCluster& cluster) {
+  const Json members = co_await members_of(cluster);
+  co_return std::ranges::count_if(members, [](auto& each) { return !each.contains("isLearner"); });
+}
+
+// It was paused or cut off just as it asked. With three voters, two disks would do for a write.
+TEST(Supervisor, ALateRequestOfAMemberThatHasLostItsTurnCostsNoVoter) {
+  StoreCluster cluster(5);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(5);
+    const Json seat = co_await seat_of(cluster, 4);
+    const Json late = {{"ID", seat.at("ID")}};
+    cluster.cut_power(4);
+    std::filesystem::remove(cluster.disk(4) / "store/current");
+    co_await cluster.put("/gangway/store/rejoining", "c4");
+    co_await reboot(cluster, 0);
+    co_await cluster.healthy(4);
+
+    co_await try_await(cluster.etcd().call("/v3/cluster/member/remove", late.dump()));
+    EXPECT_EQ(co_await voters_of(cluster), 5);
+    cluster.start(4);
+    co_await cluster.healthy(5);
+  });
+}
+
+// Its etcd started only after it had lost its turn, and took the voter's seat that it was given.
+TEST(Supervisor, AMemberThatVotesUnderAnotherIdThanItsLearnersKeepsItsWrites) {
+  StoreCluster cluster(5);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(5);
+    const uint64_t id = number_in(co_await seat_of(cluster, 4), "ID");
+    for (const int member : {2, 3}) cluster.cut_power(member);
+    co_await cluster.put("key", "kept");
+    cluster.cut_power(4);
+    for (const int member : {0, 1}) cluster.wipe(member);
+
+    StoreDirectory files(cluster.disk(4) / "store", {}, "");
+    files.note_learner(id);
+    EXPECT_TRUE(files.has_no_vote());
+    files.note_learner(id + 1);
+    for (const int member : {0, 1, 2, 3, 4}) co_await reboot(cluster, member);
+    EXPECT_EQ(co_await cluster.get("key", 120s), "kept");
   });
 }
 

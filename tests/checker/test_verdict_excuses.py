@@ -6,6 +6,7 @@ import pytest
 
 from verdicts.rules.domains import domains_do_as_their_owners_say
 from verdicts.rules.drains import drains_end
+from verdicts.rules.places import is_on_hung_disks
 from verdicts.story import Story
 
 
@@ -78,17 +79,27 @@ def test_one_other_fact_takes_the_excuse_away(name):
 
 
 def leftovers(
-    fault="kill-libvirtd", struck="a", at=1.5, ok=False, state="shut off", moves=(), stayed=False
+    fault="kill-libvirtd",
+    struck="a",
+    at=1.5,
+    ok=False,
+    state="shut off",
+    moves=(),
+    stayed=False,
+    listed_on=None,
 ):
     """`virsh migrate` took the domain from a to b, from 1 s to 2 s, and a still defines it."""
     act = dict(domain="d", host="a", verb="migrate", what="place", begin=1, end=2, ok=ok)
     copies = {"a": dict(state=state, persistent=True), "b": dict(state="running", persistent=True)}
     rest = dict(at=9, vms=[], settled=False, libvirt={"d": dict(copies=copies)})
     faults = [dict(do=fault, hosts=[struck], begin=at, end=5)]
+    faults += [dict(do="power-loss", hosts=["a"], begin=6, end=7)] * bool(listed_on)
+    listed = dict(vms=[dict(name="d", host=listed_on)])
+    calls = [dict(op="vms", args={}, begin=5, end=5.1, ok=True, reply=listed)] * bool(listed_on)
     at_home = {"a": dict(state="running", persistent=True)}
     rests = [dict(rest, at=6, libvirt={"d": dict(copies=at_home)})] * stayed + [rest]
     facts = dict(acts=[act], rests=rests, domains={"d": {}}, own_faults=faults)
-    story = Story(dict(facts, racks={}, calls=[], lab=[], logs={}))
+    story = Story(dict(facts, racks={}, calls=calls, lab=[], logs={}))
     for n, (source, destination) in enumerate(moves):
         story.moves[n] = SimpleNamespace(
             guest="d", source=source, destination=destination, opened=6, handed_over=7
@@ -110,6 +121,7 @@ def test_a_definition_that_an_interrupted_virsh_has_left_is_excused():
         dict(ok=True),
         dict(state="paused"),
         dict(stayed=True),
+        dict(listed_on="a"),
         dict(moves=[("a", "b")]),
         dict(moves=[("b", "a")]),
     ],
@@ -117,3 +129,35 @@ def test_a_definition_that_an_interrupted_virsh_has_left_is_excused():
 )
 def test_any_other_second_definition_is_not(facts):
     assert leftovers(**facts) == ["B4 H3"]
+
+
+def is_excused(hung=("a", "b"), fault="hung-disk", until=60, again=("a", "c"), commits=()):
+    """An image is listed on a and b at 10 s, nowhere at 50 s, and `again` at 70 s."""
+    calls = [
+        dict(op="vms", args={}, begin=at, end=at + 0.1, ok=True)
+        | dict(reply=dict(vms=[dict(name="g", image_hosts=hosts)]))
+        for at, hosts in ((10, ("a", "b")), (50, ()), (70, again))
+    ]
+    faults = [dict(do=fault, hosts=list(hung), begin=12, end=until)]
+    story = Story(dict(calls=calls, own_faults=faults, racks={}, lab=[], logs={}, rests=[]))
+    story.commits["g"] = [SimpleNamespace(decided=at) for at in commits]
+    return is_on_hung_disks(story, "g", story.lists[1][0])
+
+
+def test_an_image_is_not_lost_while_all_its_disks_hang():
+    assert is_excused()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        dict(hung=("a",)),
+        dict(fault="pause"),
+        dict(until=15),
+        dict(again=()),
+        dict(again=("c",)),
+        dict(commits=[60]),
+    ],
+)
+def test_any_other_missing_image_is_lost(change):
+    assert not is_excused(**change)

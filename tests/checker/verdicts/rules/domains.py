@@ -8,7 +8,8 @@ from ..story import POWER
 
 def is_left_by_virsh(s, name, host, at):
     """Whether that host's libvirtd died in a `virsh migrate` from it, which then undefines nothing,
-    and the domain has neither been seen there since, nor been moved from there or to there."""
+    and the domain has since not been seen there, been moved from or to there, or been lost
+    with that host's power."""
     cut = [
         act["begin"]
         for act in s.r["acts"]
@@ -26,6 +27,10 @@ def is_left_by_virsh(s, name, host, at):
         if max(cut) < rest["at"] < at
     ):
         return False
+    for loss in s.struck(max(cut), at, [host], POWER):
+        seen = [vms[name]["host"] for c, vms in s.lists if name in vms and c.end < loss.begin]
+        if not seen or seen[-1] == host:
+            return False
     return not any(
         m.guest == name
         and host in (m.source, m.destination)

@@ -6,6 +6,21 @@ import math
 from ..story import CONTROL, POWER, deleted, refusal
 
 
+def is_on_hung_disks(s, name, call):
+    """Whether every holder's disk hung, and one is listed with the same image again afterwards."""
+    listed = [(c, vms[name]["image_hosts"]) for c, vms in s.lists if name in vms]
+    before = [(c, hosts) for c, hosts in listed if hosts and c.end < call.end]
+    after = [(c, hosts) for c, hosts in listed if hosts and c.begin > call.end]
+    if not before or not after:
+        return False
+    (last, holders), (again, returned) = before[-1], after[0]
+    return (
+        all(s.struck(call.begin - 30, call.end, [host], ["hung-disk"]) for host in holders)
+        and bool(set(holders) & set(returned))
+        and not any(last.begin < m.decided < again.end for m in s.commits[name])
+    )
+
+
 def images_are_right_and_kept(s):
     prunes = lambda name, begin, end: [
         c for c in s.calls["prune"] if name in c.args["names"] and c.end >= begin and c.begin <= end
@@ -52,6 +67,7 @@ def images_are_right_and_kept(s):
                 and not may
                 and not booted
                 and not deleted(s, name, call.end)
+                and not is_on_hung_disks(s, name, call)
             ):
                 yield "D4", call.end, f"{name} has lost its image"
                 break

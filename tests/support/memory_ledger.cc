@@ -45,6 +45,7 @@ void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect)
 }
 
 proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const Identity& caller) {
+  if (unheard.contains(caller.name)) throw Error(Error::kUnknown, "the store is unreachable");
   if (before_change) before_change(request);
   proto::GuestReply reply;
   const ledger::RequestContext context{

@@ -81,6 +81,7 @@ TEST_F(Faults, SourceLearnsOfAnAbortThoughItsFirstQuestionFails) {
   auto& guest = cluster_.boot("a1", pages_from(1, 4000));
   const proto::MoveOrder order = cluster_.order(guest, "b1");
   run_until([&] { return cluster_.arrivals('b') > 0; });
+  cluster_.ledger.unheard = {"b1"};  // or it might learn of the abort first, and tell the source
   cluster_.ledger.write(guest.name,
                         ledger::abort_move(cluster_.ledger.guests[guest.name], order.id(),
                                            MoveRecord::CANCELLED, "enough", 0));
@@ -90,6 +91,7 @@ TEST_F(Faults, SourceLearnsOfAnAbortThoughItsFirstQuestionFails) {
   };
   cluster_.poke("a1", guest.name);
   run_until([&] { return cluster_.log().find("another host has decided") != std::string::npos; });
+  cluster_.ledger.unheard.clear();
   cluster_.cap_bits_per_second *= 1000;
   EXPECT_EQ(cluster_.outcome(guest, order).abort_cause(), MoveRecord::CANCELLED);
   EXPECT_TRUE(has_failed);

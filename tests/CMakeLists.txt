@@ -24,6 +24,9 @@ add_library(test_headers OBJECT support/precompiled.cc)
 target_link_libraries(test_headers gangway_base GTest::gmock)
 target_precompile_headers(test_headers PRIVATE ../src/base/precompiled.h <gmock/gmock.h>)
 
+add_library(test_main OBJECT support/test_main.cc)
+target_link_libraries(test_main GTest::gmock)
+
 # Each folder of unit/ and integration/ tests the folder of src/ with the same name. Unit tests run in
 # one process. Integration tests start etcd, QEMU or whole clusters. unit/ledger/ is built as
 # ledger_integration_test, and integration/ledger/ as ledger_integration_test.
@@ -39,7 +42,7 @@ foreach(folder ${folders})
     endif()
     add_executable(${program} ${sources})
     target_include_directories(${program} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-    target_link_libraries(${program} gangway_${layer} gangway_ca GTest::gmock_main)
+    target_link_libraries(${program} gangway_${layer} gangway_ca test_main)
     if(NOT layer STREQUAL lab_guest)
       target_precompile_headers(${program} REUSE_FROM test_headers)
     endif()

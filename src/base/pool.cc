@@ -1,5 +1,6 @@
 #include "base/pool.h"
 
+#include <openssl/crypto.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -23,6 +24,12 @@ constexpr int kUrgentNice = -8;
 constexpr Duration kShortTurn = 500us;
 
 const int nice_at_start = getpriority(PRIO_PROCESS, 0);
+
+// The threads may still hash or shake hands while the process exits, so OpenSSL must not free its
+// state then. Only the first call into it can ask for that.
+[[gnu::constructor(101)]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 // A paused guest's pages pass from thread to thread a dozen times, while sweeps fill every core. A
 // good nice value wins a thread its share, but not at once. One that asks for short turns takes the

@@ -20,7 +20,8 @@ struct Settings {
   guest::Settings guests;
   Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
   HookSettings hooks;
-  CpuLimiter* cpu_limiter = nullptr;  // to keep at what the drains allow; optional
+  CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
+  decltype(&make_gauges) gauges = make_gauges;  // which take the whole process for this one host
 };
 
 // The daemon of a host with guests. It makes the host's guests agree with the ledger, runs this
@@ -43,7 +44,7 @@ class Agent {
   vault::Vault vault_;
   ledger::FencedLedgerClient fenced_ledger_;
   rack::Member member_;
-  rack::HealthMonitor health_{member_, make_gauges(member_, vault_)};
+  rack::HealthMonitor health_{member_, settings_.gauges(member_, vault_)};
   LocalGuests guests_;
   dedup::Service dedup_;
   move::Host move_host_{fenced_ledger_, member_};

@@ -50,6 +50,30 @@ TEST_F(LargeOffers, FallBackOnMirrorsHereAndElsewhereAndOnlyThenOnTheSource) {
   EXPECT_EQ(cluster_.resends('b'), kPages / 3);
 }
 
+TEST_F(LargeOffers, ArriveThoughASlowHostGivesUpTheRackAndItsMirroringAmongDamagedDisks) {
+  bring("b1", third(0));
+  bring("b3", third(1));
+  bring("b5", third(2));
+  for (const std::string host : {"b1", "b3", "b5"}) cluster_.damage_vault(host);
+  auto& guest = cluster_.boot("a1", all_);
+  auto& is_held = forever<std::atomic<bool>>(false);
+  guest.cues.before_first_scan = [&is_held] {
+    is_held = true;
+    is_held.wait(true);
+  };
+  const proto::MoveOrder order = cluster_.order(guest, "b2");
+  run_until([&] { return is_held.load(); });
+
+  const proto::Leader leader = cluster_.ledger.leaders["b"];
+  cluster_.slow_down(leader.record().host());
+  run_until([&] { return cluster_.ledger.leaders["b"].term() > leader.term(); });
+  is_held = false;
+  is_held.notify_all();
+  cluster_.await_hosts();
+  const proto::MoveRecord move = cluster_.outcome(guest, order);
+  EXPECT_EQ(move.outcome(), proto::MoveRecord::COMMITTED) << move.reason();
+}
+
 TEST_F(LargeOffers, OfPeersThatGoToEveryHostAtOnceCrossOnce) {
   std::vector<SmallCluster::Trip> trips;
   for (const std::string host : {"b1", "b2", "b3", "b4", "b1", "b2"}) {

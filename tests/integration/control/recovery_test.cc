@@ -1,6 +1,7 @@
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
 #include "fixture.h"
+#include "support/scratch.h"
 
 namespace gangway::control {
 namespace {
@@ -147,11 +148,14 @@ TEST_F(RecoveryTest, ANewBootIdIsEvidence) {
 }
 
 TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
-  settings_.power_probe = {"sh", "-c", "test $0 != r2-h02 || exit 2"};
+  // A probe that called the host off while it still answered would not be believed.
+  const Scratch off;
+  settings_.power_probe = {"sh", "-c", "test ! -e $0$1 || exit 2", off / ""};
   test([&]() -> Task<> {
     co_await drain("r1", "r2");
     const size_t lost = guests_in("r2-h02");
     co_await go_away("r2-h02");
+    off.write("r2-h02", "");
     co_await eventually([&] { return guests_in("r2-h01") + guests_in("r2-h03") == 12; });
     EXPECT_EQ(events("restored"), lost);
     EXPECT_EQ(events("rebooted"), 0);

@@ -59,3 +59,8 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **The vault's 10 s for a hung disk include the wait for a thread.** A call waits only while 32 others are with the same disk, so the disk is 10 s behind either way. The verdict aborts moves and adds replicas, but deletes nothing.
   The same time, wait included, doubles the limit once that call has finished.
 - **Only editing the store clears a broken promise, and a hostile host can report one.** It makes pauses read more, never less, and `--max-pause` still holds. The record names the host, and operations.md says when to remove it.
+
+## The dry run
+
+- **Its brief migration job disturbs others.** 130 dry runs went beside backups, dumps, suspensions and a real drain. None of those failed, no move was aborted, and no dry run refused falsely.
+  A `virsh suspend` in that very moment holds, but libvirt gives it the reason `migration`, so `vm list` says `paused` and not `suspended`.

@@ -5,5 +5,5 @@ Cause: arrival. State: fixed.
 With the lock held, that libvirt waited 10 s for each disk.
 **What caused it.** Only a lock kept libvirt away. That ends with its daemon, and libvirt takes it only if it remembers owners.
 **The fix.** From the save until that copy has ended or resumes, the source mounts each such file read-only onto itself (`guest/libvirt/shield.h`). libvirt then neither locks the file nor changes it.
-It costs a mount for each disk in the pause, and an unmount in an abort. If `run_dir` is lost meanwhile, the file stays read-only on that host until it is unmounted.
+It costs a mount for each disk in the pause, and an unmount in an abort. The mount [first outlived a lost `run_dir`](disk-stays-read-only-after-a-lost-run-dir.md).
 **The test.** `tests/e2e/test_domain_owners.py::test_the_sources_copy_dies_while_no_daemon_holds_a_lock`

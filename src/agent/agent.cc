@@ -93,8 +93,10 @@ Agent::Agent(net::Network& network, Settings settings)
 
 std::unique_ptr<Domains> Agent::open_domains() {
   if (settings_.guests.libvirt_uri.empty()) return nullptr;
-  return std::make_unique<Domains>(guest::open_domain_host(settings_.guests), settings_.data_dir,
-                                   settings_.run_dir, settings_.hooks, fenced_ledger_, guests_,
+  auto host = guest::open_domain_host(settings_.guests);
+  host->undo_forgotten(settings_.run_dir);
+  return std::make_unique<Domains>(std::move(host), settings_.data_dir, settings_.run_dir,
+                                   settings_.hooks, fenced_ledger_, guests_,
                                    [this](auto& guest) { reconciler_.reconcile_soon(guest); });
 }
 

@@ -88,6 +88,10 @@ class DomainHost {
   // without either, there is UUID.runs in `guarded`. This costs little if the guard is in place.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 
+  // Call it once, before any instance is adopted. It undoes what moves have done to this host, if
+  // `run_dir` has lost its notes of that. It does not ask libvirtd, and waits only briefly.
+  virtual void undo_forgotten(const Path& /*run_dir*/) {}
+
   // These are for `gangway doctor`. The last takes any step but CHECK.
   virtual proto::ExaminedHost examine() { return {}; }
   virtual void take_trial_step(const proto::TrialStep&) {}

@@ -13,9 +13,11 @@
 #include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/domain.h"
 #include "guest/libvirt/guard.h"
+#include "guest/libvirt/migration/own_images.h"
 #include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/obstacles.h"
 #include "guest/libvirt/open_disks.h"
+#include "guest/libvirt/shield.h"
 #include "guest/libvirt/trial.h"
 
 namespace gangway::guest {
@@ -242,7 +244,7 @@ class Host final : public DomainHost {
                        if (known && check(virDomainIsActive(known.get())) != 0) return;
                        if (known && from == From::kOwn) {
                          check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
-                         return;
+                         return remove_left_links(to, known);
                        }
                        const std::string xml =
                            with_lasting_tpm(checked_xml(to, unpack_xml(saved), uuid, allowed));
@@ -255,6 +257,7 @@ class Host final : public DomainHost {
                          virDomainDestroy(made.get());
                          throw;
                        }
+                       remove_left_links(to, made);
                      });
   }
 
@@ -327,6 +330,8 @@ class Host final : public DomainHost {
     reload_libvirtd();
     is_guard_new_ = false;
   }
+
+  void undo_forgotten(const Path& run_dir) override { Shield::lower_forgotten(run_dir); }
 
   proto::ExaminedHost examine() override {
     const auto ask = [&] {

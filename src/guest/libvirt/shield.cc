@@ -1,5 +1,7 @@
 #include "guest/libvirt/shield.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
@@ -9,6 +11,7 @@
 
 #include <fstream>
 #include <future>
+#include <sstream>
 #include <thread>
 
 #include "guest/libvirt/obstacles.h"
@@ -19,6 +22,15 @@ namespace gangway::guest::libvirt {
 namespace {
 
 constexpr Duration kStorageTimeout = 2s;
+constexpr char kMark[] = "shielded";
+
+// Only the first is needed. The others mean nothing for an image, and tell a shield from any mount
+// of an administrator's.
+constexpr unsigned kFlags = MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOSYMFOLLOW;
+bool has_those_flags(const std::string& options) {
+  return options.starts_with("ro,nosuid,nodev,noexec,") &&
+         absl::StrContains(options, ",nosymfollow");
+}
 
 // libvirtd may have mounts of its own. If it is down, this thread stays with the host's.
 void enter_libvirtds_mounts() {
@@ -35,7 +47,7 @@ void set_read_only(const Path& path, bool is_wanted) {
   if (::statvfs(file, &status) != 0 || ((status.f_flag & ST_RDONLY) != 0) == is_wanted) return;
   if (is_wanted) {
     const bool is_bound = ::mount(file, file, nullptr, MS_BIND, nullptr) == 0;
-    if (is_bound && ::mount(nullptr, file, nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr) == 0)
+    if (is_bound && ::mount(nullptr, file, nullptr, MS_REMOUNT | MS_BIND | kFlags, nullptr) == 0)
       return;
     spdlog::warn("{}; if its paused copy here dies, the guest's writes may fail for a while",
                  system_error("mounting " + path.string() + " read-only").what());
@@ -55,7 +67,7 @@ struct Shield::State {
 };
 
 Shield::Shield(const Path& directory)
-    : state_(std::make_shared<State>(directory / kOwnersAtSource, directory / "shielded")) {}
+    : state_(std::make_shared<State>(directory / kOwnersAtSource, directory / kMark)) {}
 
 void Shield::raise() const {
   if (Owners(state_->list).has_files() && std::ofstream(state_->mark)) set(true);
@@ -63,6 +75,31 @@ void Shield::raise() const {
 
 void Shield::lower() const {
   if (::access(state_->mark.c_str(), F_OK) == 0) set(false);
+}
+
+void Shield::lower_forgotten(const Path& run_dir) {
+  std::error_code missing;
+  for (const auto& entry : std::filesystem::directory_iterator(run_dir, missing)) {
+    if (::access((entry.path() / kMark).c_str(), F_OK) == 0) return;  // so nothing was lost
+  }
+  std::packaged_task task([] {
+    enter_libvirtds_mounts();
+    std::vector<std::string> points;
+    std::ifstream mounts("/proc/thread-self/mountinfo");
+    for (std::string line; std::getline(mounts, line);) {
+      std::string skipped, point, options;
+      std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> point >> options;
+      if (has_those_flags(options) && absl::CUnescape(point, &point)) points.push_back(point);
+    }
+    for (const std::string& point : points) {
+      if (std::error_code gone; !std::filesystem::is_regular_file(point, gone)) continue;
+      spdlog::warn("unmounting {}, which a move has left read-only", point);
+      set_read_only(point, false);
+    }
+  });
+  const std::future<void> done = task.get_future();
+  std::thread(std::move(task)).detach();
+  done.wait_for(kStorageTimeout);
 }
 
 // A thread that is late does what is wanted by then.

@@ -20,6 +20,9 @@ class Shield {
   void raise() const;
   void lower() const;  // whichever daemon has raised it
 
+  // For a daemon that starts: those whose directories have been lost with `run_dir`.
+  static void lower_forgotten(const Path& run_dir);
+
  private:
   struct State;
 

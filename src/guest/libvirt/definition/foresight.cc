@@ -65,9 +65,10 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
                                                 "devices/disk//backingStore/source/@file")) {
     const Path path = found.attribute().value();
     const bool is_base = !!found.parent().select_node("parent::backingStore");
-    if (!is_base && !is_local_storage(storage_identity(path).value_or(""))) continue;
+    const std::string identity = storage_identity(path).value_or("gone");
+    if (!is_base && !is_local_storage(identity)) continue;
     if (const std::string sample = sample_of(path); !sample.empty())
-      needs.insert(fmt::format("content {} {}", sample, path.string()));
+      needs.insert(fmt::format("content {}/{} {}", identity, sample, path.string()));
   }
   for (const std::string& need : needs) {
     if (domain.ByteSizeLong() + need.size() < kMaxRecordBytes) domain.add_needs(need);
@@ -88,8 +89,11 @@ std::optional<std::string> foresee(const std::string& need, Neighbours& neighbou
   };
   if (kind == "medium") return why_no_medium(rest, allowed);
   if (kind == "content") {
-    const std::string own = may_read(rest) ? sample_of(rest) : "";
-    if (own.empty() || own == first) return "";
+    // The file itself will do, even if a block job has written to it since the sample.
+    const Path theirs = first;
+    if (!may_read(rest) || storage_identity(rest) == theirs.parent_path().string()) return "";
+    const std::string own = sample_of(rest);
+    if (own.empty() || own == theirs.filename()) return "";
     return fmt::format("has another base image or medium at {}, with other content", rest);
   }
   if (kind != "alone") return std::nullopt;

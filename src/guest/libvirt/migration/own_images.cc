@@ -9,10 +9,12 @@
 #include <fstream>
 #include <future>
 #include <iomanip>
+#include <set>
 #include <sstream>
 #include <thread>
 
 #include "guest/libvirt/as_owner.h"
+#include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
 #include "guest/process/procfs.h"
 
@@ -56,6 +58,12 @@ bool has_link(const Image& image) {
          FileId(status.st_dev, status.st_ino) == image.id;
 }
 
+// As after put_in_place() across file systems, or if an administrator has pointed the disk at it.
+bool is_reached_through_link(const Image& image) {
+  std::error_code unseen;
+  return fs::canonical(image.path, unseen) == image.link;
+}
+
 bool has_aside(const Image& image) {
   std::error_code ignored;
   return fs::exists(fs::symlink_status(image.aside(), ignored));
@@ -72,18 +80,28 @@ bool writes_to(const Process& qemu, const std::optional<FileId>& id) {
   return writes && qemu.is_alive();
 }
 
-// It does nothing for an image that `qemu`, if there is one, still writes to.
-bool put_in_place(const Image& image, const Process* qemu) {
-  auto owner = image.act_as_owner();
-  if (!has_lost_its_path(image)) return true;
-  owner.reset();
-  if (qemu != nullptr && writes_to(*qemu, image.id)) return true;
-  owner = image.act_as_owner();
-  if (!has_link(image)) return false;
-  if (::rename(image.path.c_str(), image.aside().c_str()) != 0 && errno != ENOENT) return false;
-  // The path may have been a symbolic link into another file system.
-  return ::link(image.link.c_str(), image.path.c_str()) == 0 ||
-         ::symlink(image.link.c_str(), image.path.c_str()) == 0;
+// Or it would be taken for one that has replaced the image in this attempt, and get its path.
+void rename_old_aside(const Image& image) {
+  struct stat status{};
+  if (::lstat(image.aside().c_str(), &status) != 0) return;
+  const std::string name = fmt::format("{}-{}", image.aside().string(), status.st_ino);
+  if (::rename(image.aside().c_str(), name.c_str()) != 0)
+    throw system_error("renaming " + image.aside().string());
+}
+
+Image image_at(const Path& path, const struct stat& status, const std::string& uuid,
+               bool is_squashed) {
+  Image image{.id = {status.st_dev, status.st_ino},
+              .is_squashed = is_squashed,
+              .user = status.st_uid,
+              .group = status.st_gid,
+              .path = path};
+  const auto owner = image.act_as_owner();
+  std::error_code unseen;
+  const Path real = fs::canonical(path, unseen);
+  image.link =
+      (unseen ? path : real).parent_path() / fmt::format(".gangway-{}-{}", uuid, status.st_ino);
+  return image;
 }
 
 }  // namespace
@@ -92,8 +110,9 @@ struct OwnImages::State {
   const Path list;
   const std::string uuid;
   const Process qemu;
-  std::mutex mutex;                    // for the list, and the next
+  std::mutex mutex;                    // for the list, and the next two
   std::map<FileId, File> descriptors;  // they keep the images that have no link
+  std::set<FileId> put_back;           // by this daemon
 
   std::vector<Image> read() const {
     std::vector<Image> images;
@@ -116,13 +135,40 @@ struct OwnImages::State {
     replace_unsynced_file(list, text.str());
   }
 
+  // It does nothing if QEMU will not open the path again, or already writes to the other file.
+  bool put_in_place(const Image& image, bool is_saving) {
+    auto owner = image.act_as_owner();
+    if (!has_lost_its_path(image)) return true;
+    const std::optional<FileId> other = file_id(image.path);
+    owner.reset();
+    const bool is_another_disk = std::ranges::count(read(), other, &Image::id) != 0;
+    if (!qemu.is_alive() || (!is_another_disk && writes_to(qemu, other))) return true;
+    if (!is_saving && writes_to(qemu, image.id)) return true;
+    owner = image.act_as_owner();
+    if (!has_link(image)) return false;
+    if (::rename(image.path.c_str(), image.aside().c_str()) != 0 && errno != ENOENT) return false;
+    put_back.insert(image.id);
+    // The path may have been a symbolic link into another file system.
+    return ::link(image.link.c_str(), image.path.c_str()) == 0 ||
+           ::symlink(image.link.c_str(), image.path.c_str()) == 0;
+  }
+
+  // A source puts an image back only for a guest that stays. Its QEMU may have been ending then.
+  bool was_put_back_in_vain(const Image& image) const {
+    if (!image.owns_link || !put_back.contains(image.id)) return false;
+    for (const Time deadline = now() + 1s; qemu.is_alive() && now() < deadline;)
+      std::this_thread::sleep_for(10ms);
+    return !qemu.is_alive();
+  }
+
   // Returns false if QEMU writes to another file in its place.
-  bool settle(const Image& image) {
+  bool settle(const Image& image, bool is_guest_here) {
     auto owner = image.act_as_owner();
     const bool is_in_place = !has_lost_its_path(image);
     const bool is_aside = has_aside(image), is_linked = has_link(image);
     if (is_in_place && !is_aside) {
-      if (image.owns_link && is_linked) ::unlink(image.link.c_str());
+      if ((image.owns_link || is_guest_here) && is_linked && !is_reached_through_link(image))
+        ::unlink(image.link.c_str());
       return true;
     }
     Path other = is_aside ? image.aside() : Path(image.path);
@@ -130,10 +176,9 @@ struct OwnImages::State {
     owner.reset();
     const bool has_own = writes_to(qemu, image.id);
     const bool is_lost = !has_own && writes_to(qemu, other_id);
+    const bool gives_path = is_aside && is_in_place && (has_own || was_put_back_in_vain(image));
     owner = image.act_as_owner();
-    if (has_own && is_aside && is_in_place && ::rename(other.c_str(), image.path.c_str()) == 0) {
-      other = image.path;
-    }
+    if (gives_path && ::rename(other.c_str(), image.path.c_str()) == 0) other = image.path;
     std::string kept = is_linked ? image.link : "on its source, if anywhere";
     if (!is_linked && descriptors.contains(image.id)) {
       // This one is never closed, since the image may have no name left.
@@ -161,14 +206,11 @@ void OwnImages::list(const std::vector<OpenDisk>& disks, bool makes_links) const
       File file = File::open(disk.descriptor, O_PATH);
       struct stat status{};
       if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
-      Image& image = images.emplace_back(FileId(status.st_dev, status.st_ino), makes_links,
-                                         ::access(disk.descriptor.c_str(), W_OK) != 0,
-                                         status.st_uid, status.st_gid, disk.path);
+      const bool is_squashed = ::access(disk.descriptor.c_str(), W_OK) != 0;
+      Image& image = images.emplace_back(image_at(disk.path, status, state.uuid, is_squashed));
+      image.owns_link = makes_links;
       const auto owner = image.act_as_owner();
-      std::error_code unseen;
-      const Path real = fs::canonical(disk.path, unseen);
-      image.link = (unseen ? disk.path : real).parent_path() /
-                   fmt::format(".gangway-{}-{}", state.uuid, status.st_ino);
+      if (makes_links) rename_old_aside(image);
       if (makes_links) state.descriptors[image.id] = std::move(file);
     }
     if (images.empty()) return true;
@@ -190,20 +232,20 @@ bool OwnImages::put_back(bool is_saving) const {
   if (::access(state_->list.c_str(), F_OK) != 0) return true;
   return run([is_saving](State& state) {
            bool are_back = true;
-           for (const Image& image : state.read())
-             are_back &= put_in_place(image, is_saving ? nullptr : &state.qemu);
+           for (const Image& image : state.read()) are_back &= state.put_in_place(image, is_saving);
            return are_back;
          })
       .value_or(true);
 }
 
-bool OwnImages::settle() const {
+bool OwnImages::settle(bool is_guest_here) const {
   if (::access(state_->list.c_str(), F_OK) != 0) return true;
-  return run([images = state_->read()](State& state) {
+  return run([images = state_->read(), is_guest_here](State& state) {
            bool are_own = true;
-           for (const Image& image : images) are_own &= state.settle(image);
+           for (const Image& image : images) are_own &= state.settle(image, is_guest_here);
            ::unlink(state.list.c_str());
            state.descriptors.clear();
+           state.put_back.clear();
            return are_own;
          })
       .value_or(true);
@@ -219,6 +261,30 @@ std::optional<bool> OwnImages::run(std::function<bool(State&)> work) const {
   std::thread(std::move(task)).detach();
   if (result.wait_for(kStorageTimeout) != std::future_status::ready) return std::nullopt;
   return result.get();
+}
+
+void remove_left_links(virConnectPtr connection, const DomainHandle& domain) try {
+  const pugi::xml_document xml = parse_xml(xml_of(domain));
+  const std::string uuid = xml.first_child().child_value("uuid");
+  std::vector<Path> paths;
+  for (const pugi::xpath_node& found : xml.select_nodes(
+           "domain/devices/disk[not(readonly)]/source/descendant-or-self::source[@file|@volume]")) {
+    const pugi::xml_node source = found.node();
+    paths.push_back(source.attribute("volume") ? path_of_volume(connection, source)
+                                               : Path(source.attribute("file").value()));
+  }
+  for (const auto& [path, is_written] : find_data_files(connection, xml.first_child()))
+    paths.push_back(path);
+  for (const Path& path : paths) {
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
+    const Image image = image_at(path, status, uuid, ::access(path.c_str(), W_OK) != 0);
+    const auto owner = image.act_as_owner();
+    if (has_link(image) && !has_aside(image) && !is_reached_through_link(image))
+      ::unlink(image.link.c_str());
+  }
+} catch (const Error& error) {
+  spdlog::warn("looking for links that a move has left: {}", error.what());
 }
 
 }  // namespace gangway::guest::libvirt

@@ -30,7 +30,9 @@ class OwnImages {
   bool put_back(bool is_saving = false) const;
   // Call it once QEMU has opened them, or never will. Returns false if it has got another file all
   // the same. The link of an image that has lost its path stays, and is logged.
-  bool settle() const;
+  // The source removes any other link. So does the end where the guest goes on, lest the source be
+  // lost.
+  bool settle(bool is_guest_here = false) const;
 
  private:
   struct State;
@@ -40,5 +42,9 @@ class OwnImages {
 
   const std::shared_ptr<State> state_;
 };
+
+// For a domain that has just been booted, whose last host may have lost power in a move. The links
+// would keep the data of a disk that is deleted. For the work of a Connection's call.
+void remove_left_links(virConnectPtr connection, const DomainHandle& domain);
 
 }  // namespace gangway::guest::libvirt

@@ -25,7 +25,7 @@ class MemoryLedger {
   std::set<std::string> open_gangs;
   std::map<std::string, proto::Gang> gangs;  // the terms of those
   std::set<std::string> denied_keys;         // to these hosts
-  std::set<std::string> unheard;  // hosts whose calls about guests fail
+  std::set<std::string> unheard;             // hosts whose calls about guests fail
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;

@@ -72,7 +72,7 @@ Agent::Agent(net::Network& network, Settings settings)
       guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
       dedup_(vault_, member_, settings_.arrivals_log,
              [this] { return as_residents(guests_.running()); }),
-      vault_reconciler_(vault_, member_, fenced_ledger_, guests_),
+      vault_reconciler_(vault_, member_, fenced_ledger_, guests_, settings_.scrubs),
       domains_(open_domains()) {
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));

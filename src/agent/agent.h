@@ -22,6 +22,7 @@ struct Settings {
   HookSettings hooks;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
   decltype(&make_gauges) gauges = make_gauges;  // which take the whole process for this one host
+  bool scrubs = true;  // false in tests whose damage must stay until a move meets it
 };
 
 // The daemon of a host with guests. It makes the host's guests agree with the ledger, runs this

@@ -40,14 +40,14 @@ std::vector<proto::Image> images_kept_by(const std::string& host,
 
 VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
                                  ledger::FencedLedgerClient& ledger,
-                                 const LocalGuests& local_guests)
+                                 const LocalGuests& local_guests, bool scrubs)
     : vault_(vault),
       member_(member),
       ledger_(ledger),
       repairer_(vault, member, ledger, local_guests, [this] { wake(); }) {
   spawn("keeping images", follow_assignments());
   spawn("polling for replica assignments", poll());
-  spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
+  if (scrubs) spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
 }
 
 void VaultReconciler::wake(bool verify_all) {

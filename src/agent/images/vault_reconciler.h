@@ -13,7 +13,7 @@ namespace gangway::agent {
 class VaultReconciler {
  public:
   VaultReconciler(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                  const LocalGuests& local_guests);
+                  const LocalGuests& local_guests, bool scrubs);
 
   // Asks it to read its assignments again. Set `verify_all` if the disk may have lost data.
   void wake(bool verify_all = false);

@@ -20,6 +20,8 @@ const std::string kContent = pages_from(1, kPages);
 
 class Faults : public testing::Test {
  protected:
+  explicit Faults(bool scrubs = true) : cluster_({"a1", "b1", "b2", "b3"}, scrubs) {}
+
   // Moves a new guest, whose memory is then of no use to others.
   proto::PageCounts bring(const std::string& host, const std::string& content = kContent,
                           const std::string& isolated_tenant = "") {
@@ -30,7 +32,13 @@ class Faults : public testing::Test {
     return move.stats().pages();
   }
 
-  SmallCluster cluster_{{"a1", "b1", "b2", "b3"}};
+  SmallCluster cluster_;
+};
+
+// On a busy machine, a scrubber could repair the damage before a move meets it.
+class UnscrubbedFaults : public Faults {
+ protected:
+  UnscrubbedFaults() : Faults(/*scrubs=*/false) {}
 };
 
 TEST_F(Faults, GuestWhoseRoundsAreSlowIsStillPaused) {
@@ -207,7 +215,7 @@ TEST_F(Faults, HolderWithADamagedDiskIsReplacedByItsMirror) {
   EXPECT_EQ(bring("b3").crossed(), 0);
 }
 
-TEST_F(Faults, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
+TEST_F(UnscrubbedFaults, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
   bring("b1");
   cluster_.damage_vault("b1");
   EXPECT_EQ(bring("b2").found_on_host(), kPages);

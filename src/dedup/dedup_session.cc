@@ -113,7 +113,8 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
   return reply;
 }
 
-Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request) {
+Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request,
+                                                           std::string caller) {
   const std::span<const page::Fingerprint> fingerprints(request.fingerprints().data(),
                                                         request.fingerprints_size());
   net::WithPayload<proto::Fetched> reply;
@@ -133,11 +134,15 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   const auto fingerprinter =
       page::Fingerprinter::with_seed(request.seed(), gang_.fingerprint_bytes());
   bool damaged = false;
-  const std::vector<VerifiedPages> found =
+  std::vector<VerifiedPages> found =
       co_await store_.read(fingerprints, wanted, fingerprinter, priority, damaged);
   reply.body.set_damaged(damaged);
-  for (const VerifiedPages& pages : found)
+  const std::span<const page::Proof> proofs(request.proofs().data(), request.proofs_size());
+  const page::Prover prover(fingerprinter, request.source(), caller);
+  for (VerifiedPages& pages : found) {
+    for (const uint32_t i : pages.remove_unproven(proofs, prover)) reply.body.add_unproven(i);
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
+  }
   const auto pack = [&] {
     if (found.size() == 1) return page::compress(found[0].bytes, page::Effort::kQuick);
     std::string together;

@@ -27,6 +27,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
   page::Fingerprinter fingerprinter(std::string_view isolated_tenant, uint32_t attempt) const;
   RackPeers& peers() { return peers_; }
+  const std::string& host() const { return member_.name(); }
   const std::string& rack() const { return member_.rack(); }
   ArrivalsLog& arrivals_log() { return arrivals_log_; }
   page::FingerprintPredictor& fingerprint_predictor() { return fingerprint_predictor_; }
@@ -42,7 +43,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
 
   // Neighbours' calls.
   proto::ShardContents list_shards(const proto::ListShards& request);
-  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);  // a permitted one
+  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request,
+                                               std::string caller);  // a permitted one
 
  private:
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);

@@ -55,4 +55,27 @@ std::optional<VerifiedPages> VerifiedPages::unpack_listed(
   }
 }
 
+IndexList VerifiedPages::remove_unproven(std::span<const page::Proof> proofs,
+                                         const page::Prover& prover) {
+  GANGWAY_CHECK(packed.empty() && changes.empty());
+  IndexList unproven;
+  size_t good = 0;
+  for (size_t i = 0; i < size(); ++i) {
+    if (which[i] >= proofs.size() || proofs[which[i]] != prover(hashes[i].digest)) {
+      unproven.push_back(which[i]);
+      continue;
+    }
+    if (good != i) {
+      page::copy_page(page::page_at(bytes.span(), i), page::page_at(bytes.span(), good));
+      hashes[good] = hashes[i];
+      which[good] = which[i];
+    }
+    ++good;
+  }
+  hashes.resize(good);
+  which.resize(good);
+  bytes = bytes.slice(0, good * kPageSize);
+  return unproven;
+}
+
 }  // namespace gangway::dedup

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "page/delta.h"
-#include "page/digest.h"
+#include "page/proof.h"
 
 namespace gangway::dedup {
 
@@ -34,6 +34,9 @@ struct VerifiedPages {
                                                     const IndexList& asked,
                                                     std::span<const page::Fingerprint> fingerprints,
                                                     const page::Fingerprinter& fingerprinter);
+
+  // Takes out the pages whose proofs are wrong or missing, and returns their part of `which`.
+  IndexList remove_unproven(std::span<const page::Proof> proofs, const page::Prover& prover);
 
   size_t size() const { return which.size(); }
   Bytes operator[](size_t i) const { return page::page_at(bytes.span(), i); }

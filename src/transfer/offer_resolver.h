@@ -26,7 +26,9 @@ class OfferResolver {
   Task<Result> run();
 
  private:
-  enum class State : uint8_t { kWanted, kPlaced, kChanged };
+  // An unproven page has only the fingerprint of one in this rack. It stays as it is, so the
+  // offer's check differs, and an honest source offers it again under another fingerprint.
+  enum class State : uint8_t { kWanted, kPlaced, kChanged, kUnproven };
 
   Task<> run_pass(IndexList wanted);
   Task<> copy_local(IndexList which);
@@ -48,6 +50,7 @@ class OfferResolver {
   Destination& destination_;
   dedup::DedupSession& session_;
   const OfferRequest& offer_;
+  const page::Prover prover_;
   PagePlacer placer_;
   dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;

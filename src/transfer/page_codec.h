@@ -20,8 +20,9 @@ struct OfferRequest {
   std::vector<page::Fingerprint> fingerprints;
   std::vector<PageNumber> pages;  // one for each fingerprint
   Priority priority = Priority::kNormal;
-  bool repeated = false;  // under new fingerprints, because the old ones collided
-  std::string ticket;     // for fetches of these fingerprints
+  bool repeated = false;                 // under new fingerprints, because the old ones collided
+  std::string ticket;                    // for fetches of these fingerprints
+  std::vector<page::Proof> proofs = {};  // one for each fingerprint, or none
 };
 
 struct PulledSize {

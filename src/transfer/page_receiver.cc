@@ -26,6 +26,8 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
       std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
   }
+  if (!offer.proofs().empty() && std::cmp_not_equal(offer.proofs_size(), named.size()))
+    throw Error(Error::kInvalid, "an offer's proofs do not match its pages");
   proto::Accepted accepted;
   std::optional<std::vector<page::Fingerprint>> fingerprints = fingerprints_of(offer, named.size());
   accepted.set_needs_all_fingerprints(!fingerprints);
@@ -88,7 +90,8 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .pages = std::move(pages),
                              .priority = priority,
                              .repeated = offer.attempt() > 0,
-                             .ticket = offer.ticket()};
+                             .ticket = offer.ticket(),
+                             .proofs = {offer.proofs().begin(), offer.proofs().end()}};
   OfferResolver resolver(destination_, request);
   const OfferResolver::Result result = co_await resolver.run();
 

@@ -21,7 +21,7 @@ PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, std
       offered_(source_->table().size()),
       no_delta_(source_->table().size()),
       context_(context.expired() ? std::make_shared<SenderContext>() : context.lock()),
-      similarity_(*source_, gang_, *connection_, context_) {
+      similarity_(*source_, gang_, member_.name(), *connection_, context_) {
   context = context_;
 }
 
@@ -139,6 +139,10 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     offer.set_can_wait(can_wait_);
     if (gang_.dedup() == proto::Gang::RACK && !named.empty())
       offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
+    if (gang_.dedup() != proto::Gang::OFF && connection_->peer().rack != member_.rack()) {
+      const page::Prover prover(fingerprinter, member_.name(), connection_->peer().name);
+      for (const PageNumber page : named) offer.add_proofs(prover(source_->table().digest(page)));
+    }
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
     open->renamed = naming > 0;

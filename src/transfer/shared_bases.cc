@@ -15,6 +15,7 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
       session.fingerprinter(destination.sink.isolated_tenant(), /*attempt=*/0);
   const std::vector<page::Fingerprint> fingerprints(layout.shared_bases().begin(),
                                                     layout.shared_bases().end());
+  if (layout.shared_proofs_size() != layout.shared_bases_size()) co_return std::nullopt;
   IndexList local;
   std::vector<IndexList> by_holder(layout.holders_size());
   for (uint32_t i = 0; i < fingerprints.size(); ++i) {
@@ -46,7 +47,11 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
     request.set_without_waiting(true);
     *request.mutable_named() = layout.shared_bases();
     request.set_ticket(pulled.ticket());
-    for (const uint32_t i : by_holder[holder]) request.add_fingerprints(fingerprints[i]);
+    request.set_source(destination.source->peer().name);
+    for (const uint32_t i : by_holder[holder]) {
+      request.add_fingerprints(fingerprints[i]);
+      request.add_proofs(layout.shared_proofs(i));
+    }
     const auto reply = *co_await destination.call_neighbour(layout.holders(holder), request);
     const IndexList listed(reply.body.which().begin(), reply.body.which().end());
     const auto unpack = [&] {

@@ -3,9 +3,13 @@
 namespace gangway::transfer {
 
 SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& gang,
-                                   const net::Connection& connection,
+                                   std::string own_name, const net::Connection& connection,
                                    std::shared_ptr<SenderContext> host)
-    : source_(source), gang_(gang), connection_(connection), host_(std::move(host)) {}
+    : source_(source),
+      gang_(gang),
+      own_name_(std::move(own_name)),
+      connection_(connection),
+      host_(std::move(host)) {}
 
 // Urgent pages are few, and must not wait for bases. Inside a rack there is no cap to save.
 Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
@@ -35,6 +39,7 @@ Task<> SimilaritySender::make_encoder() {
                .destination = std::make_shared<page::BaseCache::Holder>(destination),
                .fingerprinter = page::Fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
                                                     source_.isolated_tenant())};
+    sharing->prover = {sharing->fingerprinter, own_name_, destination.host};
   }
   const page::HashedMemory memory{source_.table(), std::bind_front(&PageSource::read, &source_)};
   encoder_ = co_await compute().run(

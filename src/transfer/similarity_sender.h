@@ -14,7 +14,7 @@ class SimilaritySender {
   using Candidate = page::SimilarityEncoder::Candidate;
 
   // The source, the gang and the connection must outlive it.
-  SimilaritySender(const PageSource& source, const proto::Gang& gang,
+  SimilaritySender(const PageSource& source, const proto::Gang& gang, std::string own_name,
                    const net::Connection& connection, std::shared_ptr<SenderContext> host);
 
   // For a pull of that many pages.
@@ -32,6 +32,7 @@ class SimilaritySender {
 
   const PageSource& source_;
   const proto::Gang& gang_;
+  const std::string own_name_;
   const net::Connection& connection_;
   const std::shared_ptr<SenderContext> host_;
   std::unique_ptr<page::SimilarityEncoder> encoder_;  // made when it is first needed

@@ -34,14 +34,18 @@ def peer_in(lab, name, host):
         return thread.submit(connect).result()
 
 
+def cover(lab, host, path, other):
+    """That daemon then finds the other file at that path."""
+    pid = str(lab.hosts()[host]["pid"])
+    linux.tool("nsenter", "-m", "-t", pid, "mount", "-n", "--bind", other, path)
+
+
 def take_for_nfs(lab, host, folder):
     """Forges that daemon's table of mounts."""
     device, pid = folder.stat().st_dev, lab.hosts()[host]["pid"]
     mounts = lab.folder / "mounts"
     mounts.write_text(f"1 1 {os.major(device)}:{os.minor(device)} / / rw - nfs4 server:/ rw\n")
-    linux.tool(
-        "nsenter", "-m", "-t", str(pid), "mount", "-n", "--bind", mounts, f"/proc/{pid}/mountinfo"
-    )
+    cover(lab, host, f"/proc/{pid}/mountinfo", mounts)
 
 
 def note_on(lab, name):
@@ -57,6 +61,8 @@ def test_a_domain_gets_no_file_on_shared_storage_that_its_own_host_lacks(lab):
         (nfs / name).write_text("precious" * 64)
     for host in HONEST, VICTIM:
         take_for_nfs(lab, host, nfs)
+    (lab.folder / "decoy").write_text("imitated" * 64)
+    cover(lab, HOSTILE, nfs / "others", lab.folder / "decoy")
     serial = f"<serial type='file'><source path='{nfs}/others' append='on'/></serial>"
     rng = f"<rng model='virtio'><backend model='random'>{nfs}/others</backend></rng>"
     fleet.start(HOSTILE, "writer", devices=serial)
@@ -84,6 +90,34 @@ def test_a_domain_gets_no_file_on_shared_storage_that_its_own_host_lacks(lab):
     wait_for(lambda: is_refused() or fleet.running().get("planted") == VICTIM)
     wait_for(lambda: fleet.running().get("lost") == VICTIM)
     assert (nfs / "others").read_text() == "precious" * 64
+
+
+def test_an_honest_domain_keeps_its_files_on_shared_storage(lab):
+    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True, tpms=True)
+    server, nfs = HOSTILE, lab.folder / "nfs"
+    nfs.mkdir()
+    for name in "disk", "installer":
+        (nfs / name).write_text("precious" * 64)
+    for host in HONEST, VICTIM, SPARE:
+        take_for_nfs(lab, host, nfs)
+    read_only = disk(nfs / "installer").replace("</disk>", "<readonly/></disk>")
+    fleet.start(server, "reader", devices=read_only)  # for its host that file is a local one
+    fleet.start(HONEST, "writer", devices=disk(nfs / "disk"))
+    fleet.wait_until_listed({"reader": server, "writer": HONEST})
+    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    is_refused = lambda: "unless its own host can" in fleet.log(server)
+    wait_for(lambda: is_refused() or fleet.running().get("reader") in (VICTIM, SPARE))
+    assert not is_refused()
+    lab.gangway("drains", "watch")
+
+    # The host that it has left is retired, as docs/security.md says.
+    host = fleet.running()["writer"]
+    (nfs / ".gangway" / HONEST).unlink()
+    ledger = peer_in(lab, host, "control-1")
+    records = lambda: ledger.call("ListAssignments", "HostAssignments")[0].guests
+    wait_for(lambda: any((r.definition.name, r.defined_by) == ("writer", host) for r in records()))
+    fleet.cut_power(host)
+    wait_for(lambda: fleet.running().get("writer") in {VICTIM, SPARE} - {host})
 
 
 def test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names(lab):

@@ -6,6 +6,7 @@ host is told, since knowing an id must never be a permission.
 
 import contextlib
 import ctypes
+import hashlib
 import hmac
 import json
 import random
@@ -15,6 +16,7 @@ import time
 from pathlib import Path
 
 import pytest
+from gangway_lab import processes
 from harness import execute, paused_in_a_drain, scenario, vms, wait_for
 from https import issue
 from peer import DENIED, Listener, Peer, Refusal, message_types, random_message
@@ -71,6 +73,26 @@ def ticket_for(key, seed, named):
     """As ledger::make_ticket makes it, with the list that goes with it."""
     text = b"%016x" % seed + struct.pack(f"<{len(named)}Q", *named)
     return {"named": named, "ticket": hmac.digest(key, text, "sha256")[:16]}
+
+
+def digests_of(lab, guest):
+    memory = processes.read_ram(lab.log(guest)[0]["pid"])
+    return [hashlib.sha256(memory[at : at + 4096]).digest() for at in range(0, len(memory), 4096)]
+
+
+def proofs_of(digests, seed, source, destination):
+    """As page::Prover makes them."""
+    key = hashlib.sha256(f"{seed:016x} {destination} {source}".encode()).digest()
+    return [xxh3(each, int.from_bytes(key[:8], "little")) & 0xFFFFFFFF for each in digests]
+
+
+def proofs_for_names(lab, host, gang, names, source, destination):
+    """Those of a source that has the same pages as that host's guests."""
+    seed, mask = seed_of(gang), (1 << 8 * gang.fingerprint_bytes) - 1
+    guests = [name for name, vm in lab.vms().items() if vm["host"] == host]
+    known = {xxh3(each, seed) & mask: each for name in guests for each in digests_of(lab, name)}
+    digests = [known.get(name & mask, b"") for name in names]
+    return {"source": source, "proofs": proofs_of(digests, seed, source, destination)}
 
 
 def ticket_keys_of(lab, host, gang, guest):
@@ -278,6 +300,7 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
         names, terms = resident_pages_of(lab, thief, holder, gang)
         request = {"gang": gang, "seed": seed_of(terms, domain), "fingerprints": names}
         request |= ticket_for(key, request["seed"], names)
+        request |= proofs_for_names(lab, holder, terms, names, guests["web-0001"]["host"], caller)
         return Peer(lab, caller, holder).call("Fetch", "Fetched", **request)[0].which
 
     # The destination may. That shows that the requests are good ones.
@@ -328,7 +351,13 @@ def test_a_destination_is_served_only_the_pages_that_were_offered_to_it(lab):
         fetch(offered[1:] + private[:1], **real)
     with denied():  # it would make the holder forget those pages
         fetch(offered, seed=seed_of(terms, attempt=1), **real)
-    assert len(fetch(offered, **real)) == len(offered)
+    proofs_to = lambda host: proofs_for_names(lab, holder, terms, offered, source, host)
+    assert len(fetch(offered, **real, **proofs_to(destination))) == len(offered)
+
+    # A source that is in league with it has the ticket's key, but knows only the fingerprints. Nor
+    # are the proofs of any use that a host is sent when others take it for a page's holder.
+    assert not fetch(offered, **real)
+    assert not fetch(offered, **real, **proofs_to(holder))
 
 
 @pytest.mark.long

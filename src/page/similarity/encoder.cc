@@ -160,6 +160,7 @@ void SimilarityEncoder::describe(const Group& group, size_t packed_bytes,
     if (holder == holders.size()) layout.add_holders(base.holder->host);
     layout.add_shared_holders(holder);
     layout.add_shared_bases(sharing_->fingerprinter(base.digest));
+    layout.add_shared_proofs(sharing_->prover(base.digest));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "page/digest_table.h"
+#include "page/proof.h"
 #include "page/similarity/base_cache.h"
 #include "page/similarity/content.h"
 #include "proto/similarity.pb.h"
@@ -25,6 +26,7 @@ class SimilarityEncoder {
     std::shared_ptr<BaseCache> cache;
     std::shared_ptr<const BaseCache::Holder> destination;
     Fingerprinter fingerprinter;
+    Prover prover = {};
   };
 
   // What it takes to make an encoded page a base, once it has arrived.

@@ -1,8 +1,6 @@
 """A host's directory of TPMs is a link to another local disk. A domain that is drained there with
-the UUID of one that has left finds that one's state.
+the UUID of one that has left must not find that one's state.
 """
-
-# Open: a domain gets a departed domain's TPM if libvirt's directory for it is a link
 
 import shutil
 import sys

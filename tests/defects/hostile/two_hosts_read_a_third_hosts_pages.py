@@ -1,10 +1,8 @@
 """One hostile host lists the fingerprints of a neighbour's guest. Another, which is drained into that
-rack, offers them as its own guest's. The destination fills that guest with the neighbour's pages.
+rack, offers them as its own guest's. The destination must not fill that guest with the neighbour's pages.
 
 With the argument `control`, the second host must guess the fingerprints.
 """
-
-# Open: two hostile hosts have another guest's pages put into a guest of theirs
 
 import random
 import socket

@@ -63,5 +63,6 @@ class Source:
         return message_types()["Offer"](
             pages=[first, len(whole)],
             fingerprints=b"".join(each.to_bytes(8, "little")[:width] for each in whole),
+            proofs=[each & 0xFFFFFFFF for each in whole],  # guesses
             ticket=ticket_for(self._ticket_key, seed, whole)["ticket"],
         )

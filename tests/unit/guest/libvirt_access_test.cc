@@ -10,6 +10,7 @@
 
 #include "guest/libvirt/definition/access.h"
 #include "guest/libvirt/open_disks.h"
+#include "page/digest.h"
 #include "support/scratch.h"
 
 namespace gangway::guest::libvirt {
@@ -199,7 +200,9 @@ TEST(Access, AllowsPlainFilesOnSharedStorage) {
     const auto by = [](Author author) { return Allowed(std::vector<std::string>(), author); };
     proto::LibvirtDomain domain;
     show_reach_of({write}, "honest", domain);
-    EXPECT_EQ(domain.ByteSizeLong(), 0);
+    EXPECT_THAT(domain.needs(), testing::IsEmpty());
+    EXPECT_THAT(domain.seen(), testing::ElementsAre(page::hash_text("honest")));
+    domain.Clear();
     EXPECT_EQ(why_forbidden(write, by({"honest"})), "");
     for (const char* host : {"other", "", "../disk"})
       EXPECT_THAT(why_forbidden(read, by({host, {0, 1}})), HasSubstr("its own host")) << host;

@@ -4,6 +4,7 @@
 #include <libvirt/virterror.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include "guest/libvirt/definition/neighbours.h"
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kAside[] = "/var/lib/libvirt/gangway/left";
+constexpr char kAsideOnItsDisk[] = ".gangway-left";
 
 std::vector<Path> find_state(const std::string& uuid, const std::string& name) {
   const std::string variables = fmt::format("/var/lib/libvirt/qemu/nvram/{}_VARS.", name);
@@ -44,39 +46,53 @@ bool is_locked(const Path& path) {
   return file && ::fcntl(file.descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
+void move_aside(const Path& path) {
+  const std::string name = fmt::format("{}-{}", unix_ms(), path.filename().string());
+  fs::create_directories(kAside);
+  fs::permissions(Path(kAside).parent_path(), fs::perms::owner_all);
+  Path kept = Path(kAside) / name;
+  if (::rename(path.c_str(), kept.c_str()) != 0) {
+    if (errno != EXDEV) throw system_error("setting aside " + path.string());
+    kept = path.parent_path() / kAsideOnItsDisk / name;
+    ::mkdir(kept.parent_path().c_str(), 0700);
+    if (::rename(path.c_str(), kept.c_str()) != 0)
+      throw system_error("setting aside " + path.string());
+  }
+  sync_directory(kept.parent_path());
+  sync_directory(path.parent_path());
+  spdlog::info("{} was left by an earlier domain, and is now {}", path.string(), kept.string());
+}
+
 }  // namespace
 
-void show_reach_of_state(const std::string& uuid, const std::string& name,
-                         const std::string& host) {
-  for (const Path& path : find_state(uuid, name)) {
-    if (is_on_shared_storage(path)) show_reach(path, host);
+// A disk of this host's own is marked too, since this host may serve it to others.
+void show_reach_of_state(const std::string& host, proto::LibvirtDomain& domain) {
+  for (const Path& path : find_state(domain.uuid(), domain.name())) {
+    std::error_code gone;
+    const Path real = fs::canonical(path, gone);
+    if (!gone && show_reach(real, host)) rest_on_mark(host, domain);
   }
 }
 
 void set_left_state_aside(virConnectPtr connection, const std::string& uuid,
                           const std::string& name, const Allowed& allowed) {
+  // Without an author, nothing tells the domain's own state from another's.
+  if (!allowed.author) return;
   const std::vector<Path> found = find_state(uuid, name);
   if (found.empty() || find_domain(connection, uuid)) return;
   if (DomainHandle(virDomainLookupByName(connection, name.c_str()))) return;
   if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
   for (const Path& path : found) {
-    if (is_on_shared_storage(path)) {
-      if (!allowed.author || has_shown_reach(*allowed.author, path, /*writes=*/true)) continue;
-      const std::string reason = why_forbidden("write " + path.string(), allowed);
-      if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
+    const Path real = fs::canonical(path);
+    if (has_shown_reach(*allowed.author, real, /*writes=*/true)) continue;
+    const bool is_own = !is_on_shared_storage(real) && is_on_own_disk(real);
+    if (is_own) {
+      // checked_xml() refuses the use of another domain's file.
+      if (!is_locked(real) && !is_file_of_another(connection, uuid, path)) move_aside(path);
+      continue;
     }
-    if (!is_on_own_disk(path) || fs::canonical(path) != path || is_locked(path)) continue;
-    if (is_file_of_another(connection, uuid, path)) continue;  // checked_xml() refuses its use
-    fs::create_directories(kAside);
-    fs::permissions(Path(kAside).parent_path(), fs::perms::owner_all);
-    const Path kept = Path(kAside) / fmt::format("{}-{}", unix_ms(), path.filename().string());
-    if (::rename(path.c_str(), kept.c_str()) != 0) {
-      if (errno == EXDEV) continue;  // a mount of its own may be shared
-      throw system_error("setting aside " + path.string());
-    }
-    sync_directory(kAside);
-    sync_directory(path.parent_path());
-    spdlog::info("{} was left by an earlier domain, and is now {}", path.string(), kept.string());
+    const std::string reason = why_forbidden("write " + path.string(), allowed);
+    if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
   }
 }
 

@@ -8,12 +8,13 @@
 namespace gangway::guest::libvirt {
 
 // For a domain's own host: see reach.h.
-void show_reach_of_state(const std::string& uuid, const std::string& name, const std::string& host);
+void show_reach_of_state(const std::string& host, proto::LibvirtDomain& domain);
 
-// For a domain that comes from another host, and for the work of a Connection's call. Moves what it
-// would find on this host's own disk to /var/lib/libvirt/gangway/left. Throws Error::kCorrupt if it
-// would find some on shared storage that is not allowed. It does nothing if libvirt has a domain of
-// that name or UUID.
+// For a domain that comes from another host, and for the work of a Connection's call. It leaves
+// what that host can reach too. What else the domain would find on this host's own disks is moved
+// to /var/lib/libvirt/gangway/left, or from another file system to .gangway-left beside it. Throws
+// Error::kCorrupt if it would find more that is not allowed. It does nothing if libvirt has a
+// domain of that name or UUID.
 void set_left_state_aside(virConnectPtr connection, const std::string& uuid,
                           const std::string& name, const Allowed& allowed);
 

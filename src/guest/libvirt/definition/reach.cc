@@ -61,6 +61,11 @@ bool show_reach(const Path& real, const std::string& host) {
   return has_mark(directory, host);
 }
 
+void rest_on_mark(const std::string& host, proto::LibvirtDomain& domain) {
+  const uint64_t own = page::hash_text(host);
+  if (std::ranges::count(domain.seen(), own) == 0) domain.add_seen(own);
+}
+
 uint64_t glance_at(const Path& real) {
   struct stat status{};
   if (::stat(real.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return 0;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "proto/ledger.pb.h"
 
 namespace gangway::guest::libvirt {
 
@@ -23,6 +24,9 @@ struct Author {
 bool is_on_shared_storage(const Path& real);
 
 bool show_reach(const Path& real, const std::string& host);  // false if it cannot write beside it
+// Makes the description differ from every other host's. A host that receives the domain then
+// publishes its own, and the marks of the earlier host are no longer needed.
+void rest_on_mark(const std::string& host, proto::LibvirtDomain& domain);
 uint64_t glance_at(const Path& real);
 
 bool has_shown_reach(const Author& author, const Path& real, bool writes);

@@ -26,9 +26,11 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
   if (found == nullptr) return {.is_asking = true};
   if (!found->running.empty()) {
     const std::string& host = *found->running.begin();
-    return {.awaited = fmt::format(
-                "{} to take it up, since it runs there{}", host,
-                cluster_.libvirt.has_libvirt(host) ? "" : "; that takes guests.libvirt_uri")};
+    return {.awaited = fmt::format("{} to take it up, since it runs there{}", host,
+                                   cluster_.libvirt.has_libvirt(host)
+                                       ? "; if a `virsh migrate` that never ended has left it "
+                                         "paused there, destroy that copy"
+                                       : "; that takes guests.libvirt_uri")};
   }
   const std::string& home = guest.owner();
   const bool has_answered = found->answered->contains(home) && cluster_.libvirt.has_libvirt(home);

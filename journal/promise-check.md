@@ -214,3 +214,31 @@ All 167 scripts that need no whole machines were run once at 5f7d5ad, as the rev
 | `domain_waits_for_a_host_without_libvirt` | shows. It demands a restart elsewhere on a host's own word, which is now refused, and was replaced |
 | `repair_undoes_qemus_writes_and_hangs_a_channel` | cannot set its case up, since that domain is now refused. It was replaced |
 | `shutdown_after_undone_handover_deletes_definition`, `stopped_daemon_freezes_a_throttled_domain` | cannot set their cases up, since the order of the arrival and the throttle have changed. They were replaced |
+
+## The fourth check, of commit `0294bef`
+
+A fourth independent checker ran `tests/checker/promises run 7309 --jobs 3`, at loads of up to 260 on 32 cores. **It is not complete.** After 40 minutes, the campaigns `starts`, `commits` and `unread`
+had not begun, and `domains` was stopped after six of its eight rounds. The other nine runs ended, `writers` early.
+In all: 70641 requests, 101 drains, 206 faults, 698 commits. No record showed a wrong byte, a doubled guest, a changed outcome, a false "safe" or a passed cap.
+
+| round | what happened | promises |
+|---|---|---|
+| `drain_with_power_loss` | **New:** a domain that `virsh` had just migrated stayed shut off, and left the list ([the bug](bugs/aborted-move-hides-a-later-migration.md)) | H1, H2, B1 |
+| `drain_with_dead_daemons` | **New:** libvirt kept an empty QEMU after a broken `virsh migrate`, to which the rules object. In the next round it kept its domain from being restarted ([the bug](bugs/abandoned-incoming-copy-keeps-a-domain-down.md)). It was destroyed by hand after five minutes, so no rule saw that | B4, H3, H1, B1; in truth C4, H4 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `hung_destination` | **The rule was wrong.** No host was listed with an image while both its holders' disks hung. It was listed again 2 s after they thawed | D4 |
+| `uncordon_and_drain_again` | No fault was struck, but at a load of 250 a host was silent for 2 s, and its rack dropped it. 102 pages lacked their bases | A8 |
+| `writers` | At that load, heavy writers' pauses were cancelled again and again for their limit of 400 ms. The drain had moved a guest 100 s before the checker's 400 s were up | rule 10: A4, A6, B5, C4, F2, G1 |
+| `storm_of_hosts` | A daemon got a SIGTERM, which no round sends, and stopped cleanly. Nothing restarted it until the last round, so four rounds never saw all hosts live | F12, B1, A4, A6, B5 |
+
+The last three are put down to the machine. Their rules are unchanged, and they were not repeated on a quiet one. The stop of `domains` also left a drain unfinished (A4).
+The rule of D4 now excuses an image only if every holder's disk hung, and one of them is listed with it again. The excuse for what `virsh` leaves behind no longer covers a domain that was lost with that host's power.
+The other four rounds of `known-domains`, `migrate_and_lose_power`, `create_on_a_dead_host` and `slow_drain_and_power_loss` no longer showed their defects.
+
+| verdict | count | promises |
+|---|---|---|
+| broken, by a bug | 5 | B1 B4 H1 H2 H3 |
+| broken, only in those last three cases or by that stop | 8 | A4 A6 A8 B5 C4 F2 F12 G1. C4 also has the two new scripts |
+| broken (script) | 5 | A5 A9 A10 H4 I2 |
+| not exercised | 5 | A13, and in these runs C8 D5 J8 J9 |
+| held | 73 | all others |

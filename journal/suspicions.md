@@ -26,6 +26,11 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 
 - **A guest's own slow disk lengthens the quiet stop and the pause, and nothing can cancel that.** That is so, and nothing outside QEMU can change it. QEMU stops the processors, and then waits for the guest's I/O
   in the only thread that could start them again or answer its monitor. `virsh suspend` and `virsh migrate` wait alike. No data is at risk, the pause is reported whole, and guarantees.md lists it. This is by reading.
+- **An edit of a domain that has only just arrived is replaced, if that host already had a definition of it.** Until the daemon defines the domain there, `virsh edit` shows that host's older definition, so the edit is not of the guest's own.
+  Keeping it would undo every change since the domain last left. It is copied before it is replaced, and a `redefined` event names the copy. This is by reading.
+- **A domain that a restarted destination cannot resume stays `arriving` if its memory differs from the root.** It may have run there, so its source's copy must not. Both are kept, and the resume is repeated until the obstacle has gone
+  (`test_a_domain_that_may_have_run_waits_at_its_destination_until_it_can_resume`).
+
 ## Moves of domains
 
 - **A deleted ISO freezes a domain's saved definition, or keeps it from being taken up.** A volume that cannot be looked up is an obstacle, and the XML is published all the same, as for [a stopped pool](bugs/stopped-pool-freezes-the-saved-definition.md).

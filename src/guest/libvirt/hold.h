@@ -17,15 +17,10 @@ class Hold {
       : file_(directory / "hold"), permit_(permits_dir(directory.parent_path()) / uuid) {}
 
   // A domain that was not running stays paused when the hold ends.
-  void begin(bool was_running) const {
-    replace_unsynced_file(file_, was_running ? kWasRunning : "paused");
-    std::filesystem::remove(permit_);
-  }
+  void begin(bool was_running) const { write(was_running ? kWasRunning : "paused"); }
+  void begin_quiet_stop() const { write(kQuietStop); }
   // Its user has suspended it in a migration job, whose end makes libvirt resume it.
-  void begin_owing_a_suspend() const {
-    replace_unsynced_file(file_, kOwesSuspend);
-    std::filesystem::remove(permit_);
-  }
+  void begin_owing_a_suspend() const { write(kOwesSuspend); }
   void end() const {
     replace_unsynced_file(permit_, "");
     std::filesystem::remove(file_);
@@ -33,12 +28,19 @@ class Hold {
 
   bool exists() const { return std::filesystem::exists(file_); }
   auto began_at() const { return std::filesystem::last_write_time(file_); }
-  bool was_running() const { return read_file(file_) == kWasRunning; }
+  bool was_running() const { return read_file(file_) == kWasRunning || is_quiet_stop(); }
+  bool is_quiet_stop() const { return read_file(file_) == kQuietStop; }
   bool owes_a_suspend() const { return read_file(file_) == kOwesSuspend; }
 
  private:
   static constexpr std::string_view kWasRunning = "running";
+  static constexpr std::string_view kQuietStop = "quiet stop";
   static constexpr std::string_view kOwesSuspend = "to be suspended";
+
+  void write(std::string_view what) const {
+    replace_unsynced_file(file_, what);
+    std::filesystem::remove(permit_);
+  }
 
   Path file_;
   Path permit_;

@@ -1,11 +1,14 @@
 #include "guest/libvirt/latch.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <libvirt/libvirt-qemu.h>
 #include <libvirt/virterror.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
+
+#include <span>
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -19,6 +22,7 @@ constexpr char kDump[] =
     R"("paging":false,"detach":true,"begin":0,"length":1}})";
 
 constexpr char kDoing[] = "telling QEMU whether it may resume";
+constexpr char kCurrent = 'c';
 
 // The pipe's size says whether the guest is meant to run.
 constexpr int kPipeOfRunning = kPageSize;
@@ -52,7 +56,7 @@ bool read_to_end(const File& pipe, Duration limit) {
 
 }  // namespace
 
-bool Latch::close(bool was_running, SourceJob* job) const {
+std::string Latch::close(bool was_running, SourceJob* job) const {
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) != 0) throw system_error("making a pipe");
   const File reading(ends[0]), writing(ends[1]);
@@ -64,17 +68,18 @@ bool Latch::close(bool was_running, SourceJob* job) const {
       std::make_shared<File>(File::open(fmt::format("/proc/self/fd/{}", ends[1]), O_RDWR));
   std::string refusal = ask(job, kTakePipe, both_ends);
   if (refusal.empty()) refusal = ask(job, kDump);
-  if (refusal.empty()) return true;
-  spdlog::warn("{}: {}; others could resume its paused copy while this daemon is down: uuid={}",
-               kDoing, refusal, uuid_);
-  ask(job, kDropPipe);
-  return false;
+  if (!refusal.empty()) ask(job, kDropPipe);
+  return refusal;
+}
+
+void Latch::open(SourceJob* job) const {
+  if (find_pipe(qemu_)) open_in_doubt(job);
+  put_snapshots_back();
 }
 
 // libvirtd 9.0 crashes if it hears of the end of a dump while the domain has no job.
-void Latch::open(SourceJob* job) const {
-  const File pipe = find_pipe(qemu_);
-  if (!pipe) return;
+void Latch::open_in_doubt(SourceJob* job) const {
+  if (!qemu_.is_alive()) return;
   std::optional<SourceJob> own;
   try {
     if (job != nullptr) ask(job, kDropPipe);  // a dump that has not begun then never will
@@ -82,13 +87,67 @@ void Latch::open(SourceJob* job) const {
     job = nullptr;  // libvirtd has restarted
   }
   if (job == nullptr) {
-    job = &own.emplace(uri_, uuid_, SourceJob::For::kKeeping);
+    try {
+      job = &own.emplace(uri_, uuid_, SourceJob::For::kKeeping);
+    } catch (const Error& error) {
+      if (error.kind() != Error::kFailed) throw;
+      set_snapshots_aside();
+      job = &own.emplace(uri_, uuid_, SourceJob::For::kKeeping);
+    }
     ask(job, kDropPipe);
   }
-  if (!read_to_end(pipe, Connection::kTimeout))
+  const File pipe = find_pipe(qemu_);
+  if (pipe && !read_to_end(pipe, Connection::kTimeout))
     throw Error(Error::kUnknown, "QEMU has not ended the dump that keeps it paused");
   ask(job, kDropPipe);  // QEMU answers this after it has told of that end
   if (own) own->cancel();
+}
+
+// libvirt begins no job for a domain with a snapshot, which others can make while no daemon keeps
+// them out. Only libvirt's record of it is removed. The file has each XML, parents first, after a
+// letter that says whether it is the current one.
+void Latch::set_snapshots_aside() const {
+  const auto work = [uuid = uuid_, file = snapshots_](virConnectPtr to) {
+    virDomainSnapshotPtr* listed = nullptr;
+    const size_t count = check(virDomainListAllSnapshots(get_domain(to, uuid).get(), &listed,
+                                                         VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL));
+    std::vector<std::shared_ptr<virDomainSnapshot>> snapshots;
+    for (auto* each : std::span(listed, count)) snapshots.emplace_back(each, virDomainSnapshotFree);
+    ::free(static_cast<void*>(listed));
+    if (snapshots.empty()) return;
+    std::string text = fs::exists(file) ? read_file(file) : "";
+    for (const auto& each : snapshots) {
+      text += check(virDomainSnapshotIsCurrent(each.get(), 0)) == 1 ? kCurrent : '-';
+      text += take(virDomainSnapshotGetXMLDesc(each.get(), VIR_DOMAIN_SNAPSHOT_XML_SECURE)) + '\0';
+    }
+    replace_unsynced_file(file, text);
+    for (size_t i = count; i-- > 0;)
+      check(virDomainSnapshotDelete(snapshots[i].get(), VIR_DOMAIN_SNAPSHOT_DELETE_METADATA_ONLY));
+  };
+  Connection::shared(uri_).call("setting its snapshots aside", uuid_, work);
+}
+
+// A record that libvirt refuses must not keep the guest paused.
+void Latch::put_snapshots_back() const {
+  if (!fs::exists(snapshots_)) return;
+  const auto work = [uuid = uuid_, text = read_file(snapshots_)](virConnectPtr to) {
+    const DomainHandle domain = get_domain(to, uuid);
+    for (const auto& part : absl::StrSplit(text, '\0', absl::SkipEmpty())) {
+      const std::string xml(part.substr(1));
+      const unsigned flags = VIR_DOMAIN_SNAPSHOT_CREATE_REDEFINE |
+                             (part[0] == kCurrent ? VIR_DOMAIN_SNAPSHOT_CREATE_CURRENT : 0);
+      virDomainSnapshotFree(check(virDomainSnapshotCreateXML(domain.get(), xml.c_str(), flags)));
+    }
+  };
+  try {
+    Connection::shared(uri_).call("putting its snapshots back", uuid_, work);
+    fs::remove(snapshots_);
+  } catch (const Error& error) {
+    if (error.kind() == Error::kUnknown) throw;
+    const Path kept = snapshots_.native() + ".refused";
+    fs::rename(snapshots_, kept);
+    spdlog::error("{}; their XML is in {}: uuid={}", error.what(), kept.string(), uuid_);
+  }
 }
 
 std::optional<Latch::Closed> Latch::find(const Process& qemu) {

@@ -15,15 +15,20 @@ namespace gangway::guest::libvirt {
 
 class Latch {
  public:
-  Latch(std::string uri, std::string uuid, Process qemu)
-      : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
+  // `directory` is the instance's.
+  Latch(std::string uri, std::string uuid, Process qemu, const Path& directory)
+      : uri_(std::move(uri)),
+        uuid_(std::move(uuid)),
+        qemu_(std::move(qemu)),
+        snapshots_(directory / "snapshots") {}
 
-  // For a paused domain. Returns false, with a warning, if libvirt or QEMU will not have it, as
-  // under a security policy. If it throws, the latch may close later, unless open() is called.
+  // For a paused domain. Returns an empty text, or why libvirt or QEMU will not have it, as under a
+  // security policy. If it throws, the latch may close later, unless open_in_doubt() is called.
   // With a job it uses that job's connection, on which no other domain can hold it up.
-  bool close(bool was_running, SourceJob* job = nullptr) const;
+  [[nodiscard]] std::string close(bool was_running, SourceJob* job = nullptr) const;
   // It is safe to repeat. Without the domain's job it begins one, so the domain must have none.
   void open(SourceJob* job = nullptr) const;
+  void open_in_doubt(SourceJob* job) const;  // also waits for the calls of a close() that threw
 
   // If any daemon has begun to close it, and none has opened it since: what close() was told. So a
   // hold is known even if run_dir has been lost. It asks no libvirtd.
@@ -33,11 +38,14 @@ class Latch {
   static std::optional<Closed> find(const Process& qemu);
 
  private:
+  void set_snapshots_aside() const;
+  void put_snapshots_back() const;
   std::string ask(SourceJob* job, std::string json, std::shared_ptr<File> passed = nullptr) const;
 
   const std::string uri_;
   const std::string uuid_;
   const Process qemu_;
+  const Path snapshots_;  // libvirt's records of them, while they are set aside
 };
 
 }  // namespace gangway::guest::libvirt

@@ -380,7 +380,7 @@ class Fleet:
         return self.sh(CONTROL, f"cd /srv/vms; stat -c '%n %U:%G %a' {name}.*").replace("\n", ", ")
 
     def record(self, name):
-        status, output = self.run(CONTROL, "gangway vm list --json")
+        status, output = self.run(CONTROL, "gangway vm list --json 2>/dev/null")
         found = json.loads(output) if status == 0 else {}
         return next(
             (

@@ -23,6 +23,8 @@ constexpr char kSavedOnce[] =
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
+constexpr Duration kRefusalStands =
+    1min;  // then a move may try whether the policy has been changed
 
 // libvirt writes each element of its XML on a line of its own.
 std::string without_line(std::string xml, std::string_view element) {
@@ -93,7 +95,7 @@ std::optional<Duration> Outgoing::quiet_stop() {
     job.cancel();
     return Duration();  // QEMU waited for its I/O when it stopped it
   }
-  hold_.begin(/*was_running=*/true);
+  hold_.begin_quiet_stop();
   const Time began = now();
   job.suspend();
   job.cancel();
@@ -261,14 +263,45 @@ std::string Outgoing::save_device_state() {
 void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_running) {
   const std::lock_guard lock(mutex_);
   if (attempt_ != saved) throw Error(Error::kFailed, "the domain's migration has been cancelled");
-  latch_.close(was_running, &saved->job());
-  shield_.raise();
+  is_latch_in_doubt_ = true;
+  const std::string refusal = latch_.close(was_running, &saved->job());
+  is_latch_in_doubt_ = false;
+  if (refusal.empty()) return shield_.raise();
+  latch_refusal_ =
+      "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;
+  latch_refused_until_ = now() + kRefusalStands;
+  throw Error(Error::kConflict, "{}", latch_refusal_);
+}
+
+std::string Outgoing::obstacle_of_latch() {
+  const std::lock_guard lock(mutex_);
+  return now() < latch_refused_until_ ? latch_refusal_ : "";
+}
+
+// Under `mutex_`.
+void Outgoing::open_latch() {
+  SourceJob* job = attempt_ ? &attempt_->job() : nullptr;
+  if (is_latch_in_doubt_) latch_.open_in_doubt(job);
+  is_latch_in_doubt_ = false;
+  if (hold_.exists()) latch_.open(job);
+}
+
+// The job ends with its connection, since Confirm would resume the domain.
+void Outgoing::abandon() {
+  const std::lock_guard lock(mutex_);
+  shield_.lower();
+  open_latch();
+  if (const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr)) {
+    last->end_watch();
+    last->saver().interrupt();
+  }
 }
 
 void Outgoing::cancel() {
+  on_cancel();
   const std::lock_guard lock(mutex_);
   shield_.lower();
-  if (hold_.exists()) latch_.open(attempt_ ? &attempt_->job() : nullptr);
+  open_latch();
   if (!attempt_) return;
   const bool stays_paused = attempt_->cancel();
   if (attempt_->has_stopped_early()) starts_late_ = true;

@@ -36,10 +36,12 @@ class Outgoing final : public Departure {
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
-  std::function<void()> on_saved = [] {};  // from then on, only the ledger may let it run here
+  std::function<void()> on_saved = [] {};   // from then on, only the ledger may let it run here
+  std::function<void()> on_cancel = [] {};  // must end any job that was begun since
 
   // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
   std::string obstacle();
+  std::string obstacle_of_latch();  // if it has been refused lately
   std::string obstacle_of_disks() const { return disks_.obstacle(); }
 
   // Only Begin tells, as of a block job or a device that cannot migrate. So this begins a job for a
@@ -53,6 +55,8 @@ class Outgoing final : public Departure {
 
   // Stops the domain, whose guest lives on elsewhere, as SourceJob::stop_domain() does.
   void confirm(bool undefine);
+  // Leaves the domain paused, and lets others resume it.
+  void abandon();
 
  private:
   std::shared_ptr<Attempt> attempt();
@@ -60,13 +64,14 @@ class Outgoing final : public Departure {
   Error explain(Attempt& failed, const Error& error);
   void check_blocks();
   void close_latch(const std::shared_ptr<Attempt>& saved, bool was_running);
+  void open_latch();
 
   const std::string uri_;
   const std::string uuid_;
   const ProcessMemory& memory_;
   const Path directory_;
   const Hold hold_;
-  const Latch latch_{uri_, uuid_, memory_.process()};
+  const Latch latch_{uri_, uuid_, memory_.process(), directory_};
   const OwnImages images_;
   const Shield shield_{directory_};
   Throttle throttle_;
@@ -84,6 +89,9 @@ class Outgoing final : public Departure {
   std::mutex beginning_;  // keeps that job from making a move's Begin fail
   std::mutex mutex_;      // for the rest
   std::shared_ptr<Attempt> attempt_;
+  bool is_latch_in_doubt_ = false;
+  std::string latch_refusal_;
+  Time latch_refused_until_;
   // If QEMU has saved the domain while it was suspended: as count_processor_turns() was then.
   std::optional<uint64_t> saved_at_turn_;
 };

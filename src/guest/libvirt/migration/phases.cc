@@ -1,6 +1,7 @@
 #include "guest/libvirt/migration/phases.h"
 
 #include <dlfcn.h>
+#include <libvirt/virterror.h>
 
 #include <algorithm>
 #include <map>
@@ -125,6 +126,15 @@ bool await_close(const Pipes& pipes, const Process& qemu) {
   return qemu.is_alive();
 }
 
+// An earlier job of Gangway's may be in the way, for which a slow libvirtd has yet to carry out a
+// Confirm, or to see that its connection has closed. That is no refusal, and a reason to wait.
+Error why_not_begun(const DomainHandle& domain) {
+  Error error = last_error();
+  if (virGetLastErrorCode() != VIR_ERR_OPERATION_INVALID) return error;
+  if (virDomainSnapshotNum(domain.get(), 0) > 0) return error;
+  return {Error::kUnknown, "{}", error.what()};
+}
+
 }  // namespace
 
 SourceJob::SourceJob(const std::string& uri, std::string uuid, For purpose)
@@ -134,9 +144,11 @@ SourceJob::SourceJob(const std::string& uri, std::string uuid, For purpose)
           "beginning its migration", uuid_, [uuid = uuid_, purpose](virConnectPtr to) {
             DomainHandle domain = get_domain(to, uuid);
             CookieOut cookie;
-            std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
+            char* begun = phase<Begin>("virDomainMigrateBegin3Params")(
                 domain.get(), nullptr, 0, &cookie.data, &cookie.size,
-                purpose == For::kKeeping ? kKeepingFlags : kSourceFlags));
+                purpose == For::kKeeping ? kKeepingFlags : kSourceFlags);
+            if (begun == nullptr && purpose == For::kKeeping) throw why_not_begun(domain);
+            std::string xml = take(begun);
             return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
           })) {}
 

@@ -1,0 +1,235 @@
+"""What keeps a source's copy paused must hold, and must let go again."""
+
+import contextlib
+import os
+import re
+import shutil
+import socket
+import struct
+import subprocess
+import threading
+from pathlib import Path
+
+import libvirt
+import pytest
+from domains import Fleet, disk
+from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from harness import needs_root, wait_for
+from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
+from test_held_copies import (
+    RUNNING,
+    kill_daemon_after_finish,
+    resumes_on,
+    root_arrived,
+    try_to_resume,
+    with_disk,
+)
+from test_wrong_store import CONTROL, await_marks, disputing, status
+from virt import qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+CALL_WITH_FDS = 4  # a type of libvirt's messages
+CONFIRM = 307  # one of its procedures
+
+
+def relay_calls(lab, fleet, change):
+    """Each call of the source's daemon passes through change(procedure, message), which may wait."""
+
+    def calls(client, real):
+        with contextlib.suppress(OSError), real:
+            while head := client.recv(28, socket.MSG_WAITALL):
+                length, _, _, procedure, kind = struct.unpack_from(">5I", head)
+                body = client.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b""
+                real.sendall(change(procedure, head + body))
+                for _ in range(struct.unpack_from(">I", body)[0] if kind == CALL_WITH_FDS else 0):
+                    byte, descriptors, *_ = socket.recv_fds(client, 1, 1)
+                    socket.send_fds(real, [byte], descriptors)
+                    os.close(*descriptors)
+            real.shutdown(socket.SHUT_RDWR)
+
+    def replies(client, real):
+        with contextlib.suppress(OSError):
+            while data := real.recv(1 << 16):
+                client.sendall(data)
+            client.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        while True:
+            client, real = listener.accept()[0], socket.socket(socket.AF_UNIX)
+            real.connect(fleet.uris[SOURCE].partition("socket=")[2])
+            for side in (calls, replies):
+                threading.Thread(target=side, args=(client, real), daemon=True).start()
+
+    path = lab.layout.host(SOURCE).libvirt_run / "relay"
+    listener = socket.create_server(str(path), family=socket.AF_UNIX)
+    threading.Thread(target=accept, daemon=True).start()
+    fleet.configure([SOURCE], "guests", libvirt_uri="qemu+unix:///system?socket=/run/relay")
+
+
+def has_latch(qemu):
+    for link in Path(f"/proc/{qemu}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(link).startswith("pipe:") and link.lstat().st_mode & 0o600 == 0o600:
+                return True
+    return False
+
+
+def test_a_domain_whose_latch_is_refused_stays_and_runs(lab):
+    fleet = Fleet(lab)
+    relay_calls(lab, fleet, lambda _, call: call.replace(b"dump-guest-", b"deny-guest-"))
+    start(lab, fleet, "web")
+    lab.start_drain("r01")
+    wait_for(lambda: "aborted: " in fleet.log(SOURCE) or "moved to" in fleet.log(SOURCE))
+    assert "cannot be kept from resuming" in fleet.log(SOURCE)
+    wait_for(lambda: fleet.copies("web") == {SOURCE: RUNNING})
+    wait_for(
+        lambda: "cannot be kept from resuming" in lab.gangway("drains", "list", "--json").stdout
+    )
+
+
+def test_a_latch_that_libvirtd_begins_too_late_is_not_left_behind(lab):
+    fleet = Fleet(lab)
+    wakes, has_closed = threading.Event(), threading.Event()
+
+    def hang(_, call):
+        if b"gangway-latch" in call and b"getfd" in call and not has_closed.is_set():
+            has_closed.set()
+            wakes.wait()
+        return call
+
+    relay_calls(lab, fleet, hang)
+    start(lab, fleet, "web")
+    (qemu,) = qemu_processes(lab, "web")
+    breakpoints = Breakpoints(lab.layout)
+    lab.start_drain("r01")
+    assert has_closed.wait(120)
+    before = resumes_on(lab, "web", SOURCE)
+    wait_for(
+        lambda: "has not answered an earlier call" in fleet.log(SOURCE)
+        or "resuming: " in fleet.log(SOURCE)
+    )
+    breakpoints.set("web", "stopping", None)  # so that no later move closes a latch
+    wakes.set()
+    try:
+        wait_for(lambda: resumes_on(lab, "web", SOURCE) > before)
+        assert not has_latch(qemu)
+    finally:
+        breakpoints.release("web", "stopping", None)
+
+
+def test_a_snapshot_of_the_sources_copy_does_not_keep_it_paused(lab):
+    fleet = Fleet(lab)
+    with_disk(lab, fleet, "db")
+    with root_arrived(lab, "db") as (_, qemu, _):
+        before = resumes_on(lab, "db", SOURCE)
+        lab.command("strike", "kill", SOURCE)
+        processes.kill([qemu])
+    domain = fleet.domain(SOURCE, "db")
+    for name in ("first", "second"):
+        xml = f"<domainsnapshot><name>{name}</name></domainsnapshot>"
+        domain.snapshotCreateXML(xml, libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_DISK_ONLY)
+    lab.command("undo", "kill")
+    wait_for(lambda: resumes_on(lab, "db", SOURCE) > before)
+    assert domain.snapshotCurrent().getName() == "second"
+    assert domain.snapshotCurrent().getParent().getName() == "first"
+    assert boots(lab, "db") == 1
+
+
+def test_a_copy_whose_record_is_lost_is_left_to_the_administrator(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    await_marks(lab)
+    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
+        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    wait_for(lambda: "moved to" in fleet.log(SOURCE))
+    drain.kill()
+    # The real store must not hear that r02 is off, and the new one must not hear of the domain.
+    for target in [*CONTROL, "r02"]:
+        lab.command("strike", "power-loss", target)
+    for name in CONTROL:
+        shutil.rmtree(Path(lab.hosts()[name]["data_dir"], "store"))
+    for name in CONTROL:
+        lab.command("undo", "power-loss", name)
+    wait_for(lambda: SOURCE in disputing(lab))
+    lab.gangway("store", "accept", status(lab)["store_id"])
+    wait_for(lambda: "leaving it as it is" in fleet.log(SOURCE))
+    assert fleet.domain(SOURCE, "web").state()[0] == libvirt.VIR_DOMAIN_PAUSED
+    assert try_to_resume(fleet, SOURCE, "web") is None
+
+
+def test_a_quiet_stop_ends_without_the_store_though_the_daemon_restarts_in_it(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "stopping") as (drain, _, _):
+        before = resumes_on(lab, "web", SOURCE)
+        lab.command("strike", "pause", "store-quorum")
+        lab.command("strike", "kill", SOURCE)
+    lab.command("undo", "kill")
+    wait_for(lambda: resumes_on(lab, "web", SOURCE) > before)
+    lab.command("undo", "pause")
+    assert drain.wait(300) == 0
+    assert boots(lab, "web") == 1
+    pause = moves(lab)[-1]["stats"]["pause"]
+    assert 0 < int(pause["store_us"]) < int(pause["resumed_us"])
+
+
+def test_a_spare_copy_is_not_destroyed_because_its_confirm_is_late(lab):
+    fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
+    wakes = threading.Event()
+
+    def hang(procedure, call):
+        if procedure == CONFIRM and call.endswith(bytes(4)):  # it is not a cancellation
+            wakes.wait()
+        return call
+
+    relay_calls(lab, fleet, hang)
+    lab.layout.guests.mkdir(exist_ok=True)
+    (volume := lab.layout.guests / "volume").write_bytes(bytes(1 << 20))
+    fleet.start(SOURCE, "db", devices=disk(volume))
+    fleet.wait_until_listed({"db": SOURCE})
+    drain = lab.start_drain("r01")
+    wait_for(lambda: "another migration job" in fleet.log(SOURCE))
+    wakes.set()
+    assert drain.wait(300) == 0
+    wait_for(lambda: list(fleet.copies("db").values()) == [RUNNING])
+    assert "destroying it instead" not in fleet.log(SOURCE)
+
+
+def test_the_documented_command_releases_a_copy_without_gangway(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    (source,) = qemu_processes(lab, "web")
+    with root_arrived(lab, "web") as (_, qemu, _):
+        lab.command("strike", "kill", SOURCE)
+        processes.kill([qemu])
+    assert "dump" in try_to_resume(fleet, SOURCE, "web")
+    lab.command("strike", "kill-libvirtd", SOURCE)
+    manual = (Path(__file__).parents[2] / "docs/libvirt.md").read_text()
+    (command,) = re.findall("find /proc/PID/fd .*", manual)
+    subprocess.run(command.replace("PID", str(source)), shell=True, timeout=120)
+    lab.command("undo", "kill-libvirtd", SOURCE)
+    wait_for(lambda: try_to_resume(fleet, SOURCE, "web") is None)
+    wait_for(lambda: lab.log("web")[-1]["event"] == "resume")
+
+
+def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_can_resume(lab):
+    fleet = Fleet(lab)
+    with open(with_disk(lab, fleet, "db")) as holder:
+        lock = lambda _: keep_writers_out(holder)
+        drain, qemu, destination = kill_daemon_after_finish(lab, fleet, "db", lock)
+        before = resumes_on(lab, "db", SOURCE)
+        maps = re.findall(
+            r"^(\w+)-(\w+) rw-p", Path(f"/proc/{qemu}/maps").read_text(), re.MULTILINE
+        )
+        (end,) = [int(end, 16) for begin, end in maps if int(end, 16) - int(begin, 16) == 32 << 20]
+        with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:
+            memory.seek(end - (8 << 20))
+            memory.write(b"it has run")
+        lab.command("undo", "kill")
+        wait_for(lambda: fleet.log(destination).count("it may have run here") >= 2)
+    assert drain.wait(300) == 0
+    wait_for(lambda: fleet.copies("db") == {destination: RUNNING})
+    assert resumes_on(lab, "db", SOURCE) == before and boots(lab, "db") == 1

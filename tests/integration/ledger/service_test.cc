@@ -178,6 +178,7 @@ TEST_F(ServiceTest, ABootThatIsKnownToHaveEndedTakesUpNoDomain) {
 TEST_F(ServiceTest, AnAcceptanceCoversEveryMarkOfTheLostEra) {
   run([&]() -> Task<> {
     co_await prepare();
+    while (ledger().lineage.latest().store() == 0) co_await sleep(20ms);  // or the mark is none
     proto::DisputeRecord dispute;
     dispute.set_accepted(true);
     proto::StoreMark& mark = *dispute.mutable_mark() = ledger().lineage.latest();

@@ -14,44 +14,64 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
-- **Open:** [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
-- **Open:** [The source's paused copy can be resumed while its daemon is down](held-copy-is-resumed-while-its-daemon-is-down.md)
-- **Partly fixed:** [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
+- **Open:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
+- **Open:** [An arrived domain stays paused if its daemon dies in the pause and `run_dir` is emptied](copy-without-a-latch-stays-paused-without-run-dir.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
+- [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
+- [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
+- [A domain stays in its quiet stop until the store answers](quiet-stop-outlasts-a-restart-without-the-store.md)
 - [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
+- [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
+- [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
+- [A note that cannot be read just now is taken for none](unreadable-note-is-taken-for-none.md)
+- [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
+- [A snapshot of the source's copy keeps it paused for ever](snapshot-keeps-the-sources-copy-paused.md)
+- [A source's paused copy stays for ever if `run_dir` is emptied](held-copy-is-lost-with-run-dir.md)
+- [A spare copy is destroyed, and not confirmed, if libvirtd is slow](spare-copy-is-destroyed-while-its-confirm-is-late.md)
 - [After a drain, a domain cannot be started again](next-boot-is-not-checked.md)
 - [After its daemon restarts, a source's paused copy can be resumed](sources-paused-copy-can-be-resumed.md)
 - [An aborted destination writes into the disk of the running guest](aborted-destination-writes-to-the-live-disk.md)
 - [An aborted move deletes the TPM of the running guest](aborted-move-deletes-a-shared-tpm.md)
+- [An edit of a domain that has only just arrived is replaced](edit-of-an-arriving-domain-is-replaced.md)
+- [The administrator cannot resume a source's copy whose record is lost](copy-without-a-record-cannot-be-resumed.md)
+- [The guest's disks go to root if the source's copy dies and no lock is heeded](owners-change-when-no-lock-is-heeded.md)
 - [The source's copy is resumed after an administrator has run the arrived one](stale-copy-resumes-after-others-ran-the-arrival.md)
+- [The source's copy is resumed after others ran the arrived one, if libvirtd missed its end](stale-copy-resumes-while-libvirtd-is-down.md)
+- [The source's paused copy can be resumed while its daemon is down](held-copy-is-resumed-while-its-daemon-is-down.md)
 - [The source's whole copy is destroyed for a domain that never ran elsewhere](intact-copy-is-destroyed-for-one-that-never-ran.md)
 - [The spare copy of a move takes the disks away from the running guest](spare-copy-takes-the-guests-disks.md)
 - [With default ownership, a drain with no fault hangs the source's libvirtd](owners-lock-hangs-the-sources-libvirt.md)
 
 ## A guest gets another disk (`disks`)
 
-- **Partly fixed:** [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
+- [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
 - [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
 - [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
+- [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
+- [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
+- [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
+- [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
+- [No host restarts a domain whose shared base image has been written to](restart-waits-for-a-base-image-that-was-written-to.md)
 
 ## A restart starts a guest that runs already (`doubled`)
 
-- **Open:** [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
+- **Partly fixed:** [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
 - **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
+- [After a start that has failed, the guard lets anybody start the domain](failed-start-leaves-its-permit.md)
 - [An older store restarts a running guest on a host with an empty disk](old-store-leaves-probation-early.md)
 - [Domains that were started by hand after a reboot are started again elsewhere](hand-started-domain-is-started-twice.md)
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
@@ -75,6 +95,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
+- [The end of a leader's daemon goes unnoticed in a rack that is cut off](leader-of-a-cut-off-rack-ends-unnoticed.md)
 
 ## Gangway removes what is not its leftover (`deleting`)
 
@@ -86,6 +107,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
 - [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
+- [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
@@ -94,13 +116,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A move misses what happens to its domain (`meanwhile`)
 
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
-- **Partly fixed:** [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
+- [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
 - [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
+- [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
@@ -108,12 +131,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
-- **Partly fixed:** [A rebuild that gets nowhere is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
+- [A host serves a damaged frame, and does not notice](served-damage-starts-no-check.md)
 - [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
+- [A host with a hung disk and an `after_move` hook cannot be drained](hung-disk-and-a-hook-stop-a-drain.md)
 - [A late commit names a mirror with an empty disk, which never checks](late-commit-names-an-empty-disk.md)
 - [A move never commits if its only image is on a disk that stays dead](move-behind-a-dead-disk-never-commits.md)
+- [A rebuild crawls behind a drain, and is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
@@ -125,40 +150,57 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The store is erased or stays down (`store`)
 
+- **Open:** [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
+- [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
 - [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
+- [A late request of a member that has lost its turn takes a second voter from the store](late-request-of-a-rejoiner-costs-a-second-voter.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
+- [A member that was paused while it rejoined votes, and its log is left out after a blackout](late-rejoiner-votes-and-its-log-is-left-out.md)
+- [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
+- [Of five members, one that died while it was rejoining blocks the others](dead-rejoiner-blocks-the-others.md)
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
 - [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
 
 ## A host that has been taken over harms others (`hostile`)
 
-- **Partly fixed:** [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
-- **Partly fixed:** [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
+- **Open:** [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
+- **Partly fixed:** [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
+- **Partly fixed:** [A host asks which files another host has](host-probes-anothers-files.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
+- [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
+- [A domain is not restarted once the host that it has left is retired](restart-needs-the-mark-of-a-retired-host.md)
 - [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
 - [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
+- [A hostile host's domain names any size for its next boot](next-boot-names-any-size.md)
+- [A hostile host's domain uses other domains' disks on storage that only its new host has](domain-uses-storage-that-its-host-lacks.md)
 - [A hostile host's flood pushes a neighbour out of its rack](flood-pushes-a-host-out-of-its-rack.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
+- [A planted domain gets a departed domain's firmware variables and TPM](domain-inherits-a-departed-domains-tpm.md)
+- [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
 - [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
 - [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
+- [A store that has reached its quota takes no writes until an administrator clears its alarm](full-store-stays-down.md)
 - [Aborts of invented moves fill the store](aborts-of-invented-moves-fill-the-store.md)
 - [An arriving domain takes a renamed neighbour's firmware variables](domain-takes-a-renamed-neighbours-variables.md)
+- [Any host holds up the restart of a lost domain, claims its record, or hides a copy of it](any-host-holds-up-or-claims-a-lost-domain.md)
 - [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
+- [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
 - [Dead domains' needs stop every drain of domains](dead-domains-needs-stop-all-drains.md)
 - [One address freezes every control host](one-address-freezes-the-control-hosts.md)
 - [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
 - [One host fills the store](one-host-fills-the-store.md)
 - [Root writes a source's firmware variables through a link](firmware-variables-are-written-through-a-link.md)
+- [Two hostile hosts have a third host's pages put into a guest of theirs](two-hosts-read-a-third-hosts-pages.md)
 
 ## A false "safe to switch off" (`safe`)
 
@@ -167,38 +209,51 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
+- [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
+- [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
 - [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
-- **Open:** [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
-- **Open:** [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
+- **Open:** [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
+- **Open:** [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
+- [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
+- [A domain that no longer exists is said to be kept](transient-domain-is-said-to-be-kept.md)
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
+- [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
+- [A probe is believed again, and no event says so](probe-is-believed-again-without-an-event.md)
+- [A probe that has once been wrong leaves a dead host's guests listed as running](mended-probe-is-never-believed-again.md)
 - [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
+- [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
+- [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
+- [A true `confirm-off` is withdrawn when a partition ends](true-confirm-off-is-withdrawn.md)
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
+- [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
 - [After `virsh migrate` a running domain is in no record for seconds](migrated-domain-is-forgotten.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
+- [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 
 ## A guest stays paused or throttled (`paused`)
 
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
+- [A guest stays throttled while its destination cannot reach the store](throttle-stays-while-the-pause-cannot-be-prepared.md)
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
+- [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
@@ -213,35 +268,55 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One daemon that is over its `daemon_memory` leaves its rack without a leader](host-short-of-memory-closes-its-rack.md)
 - [One expired certificate closes a whole rack](expired-certificate-closes-a-rack.md)
 - [One hung mount stops the moves of all domains](one-hung-mount-stops-every-drain.md)
+- [One unreadable record leaves the cluster without a coordinator](unreadable-record-ends-or-unseats-the-coordinator.md)
+- [Questions about lost domains keep a drain from beginning](questions-about-lost-domains-stall-a-drain.md)
 - [Watching commands lock their administrator out](watchers-lock-their-administrator-out.md)
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
+- [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
+- [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
+- [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
+- [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
+- [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
+- [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
-- [`vm create` accepts a host that is off](vm-create-accepts-a-host-that-is-off.md)
+- [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
+- [`status` counts a guest as running that `vm list` calls unknown](status-counts-a-lost-guest-as-running.md)
+- [`vm create` for a host that is off logs a reboot, and does not say where the guest is](vm-create-accepts-a-host-that-is-off.md)
+- [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
 - [`vm reboot` of a running guest succeeds, and does nothing](vm-reboot-succeeds-and-reboots-nothing.md)
 
 ## The cap is passed (`cap`)
 
-- **Open:** [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
-- **Open:** [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
+- **Open:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
+- **Partly fixed:** [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
+- [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
+- [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
+- [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
+- [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
+- [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
 
 ## Pages cross twice (`resends`)
 
-- **Partly fixed:** [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
+- **Open:** [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
+- **Partly fixed:** [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
+- [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
+- [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
 - [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)
@@ -249,4 +324,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A test fails by chance (`chance`)
 
+- [A scrubber repairs what a test has damaged](a-scrubber-repairs-what-a-test-has-damaged.md)
+- [A test program crashes as it exits](a-test-program-crashes-as-it-exits.md)
+- [A test's small cluster stands still on a busy machine](a-small-cluster-stands-still-on-a-busy-machine.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)

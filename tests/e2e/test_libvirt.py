@@ -1,5 +1,6 @@
 """Domains that libvirt was running before any Gangway daemon started."""
 
+import re
 import signal
 from xml.etree import ElementTree
 
@@ -54,7 +55,9 @@ def test_domains_are_drained_and_drained_back_and_leave_nothing_behind(lab):
         proof = read_lines(lab.layout.guest_side_log(name))[-1]
         assert proof["ok"] and proof["connection_kept"]
     for log in lab.layout.hosts.glob("*/libvirt/log/libvirt/qemu/*.log"):
-        assert "tainted: custom" not in log.read_text()
+        # The latch taints the copy that a move leaves behind, whose end is the next that is logged.
+        left_behind = r"tainted: custom-monitor\n.* shutting down, reason=migrated\n"
+        assert "tainted: custom" not in re.sub(left_behind, "", log.read_text())
 
 
 @pytest.mark.long

@@ -20,6 +20,8 @@ def as_case(script):
         marks += [pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue", strict=False)]
     if "from machines import" in text and not os.environ.get("GANGWAY_STOCK_HOSTS"):
         marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
+    if re.search("^# Slow:", text, re.MULTILINE) and not os.environ.get("GANGWAY_SLOW_SCRIPTS"):
+        marks.append(pytest.mark.skip(reason="set GANGWAY_SLOW_SCRIPTS=1 to run it"))
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
 
 

@@ -46,10 +46,6 @@ These were made between `c9630dc` and `97d87cf`, at load averages of 30 to 285 o
 
 ## Not mended
 
-- **A fault "at 25%" can miss on a starved machine.** At a load average of about 280, two cases of `test_one_fault` failed, since "there is no source".
-  In the first, all 12 moves ran at once, and the last nine ended within 0.4 s, before the lab had asked who was moving. In five runs without the fault, also short of cores,
-  the last nine took 1.4 to 3.5 s, and the longest pauses 1.3 to 3.3 s. With two cores to itself the lab moved the guests in two waves: 3.7 s, and pauses of up to 150 ms.
-  So admission seems to start more moves when cores are short. No fault missed in four earlier runs of all cases, two of them after `d115976` had changed admission.
 - The nonsense must end before its slow drain does. It takes about 90 s, and the drain was still open after 280 s.
 - The phases `deciding` and `syncing` still end with a short sleep. That decides where the fault lands, and not what is required.
 
@@ -67,3 +63,8 @@ sent while it was stopped. The client says that a write may take effect at any l
 | `StallsTest.TheReplicaOfAGuestThatIsBeingDeletedHoldsUpNoDrain` | A simulated host that had gone away still finished a deletion | Such a host reports nothing |
 
 Three more were defects of the system: [a descriptor](bugs/own-descriptor-taken-for-a-foreign-one.md), [a flood](bugs/flood-pushes-a-host-out-of-its-rack.md) and [a DIMM](bugs/domain-with-a-freed-block-is-refused.md).
+
+## A fault "at 25%" that missed
+
+At a load average of 110 to 280, cases of `test_one_fault` failed, since "there is no source". The last nine moves ended within 1.5 s, before the lab had learnt who was moving.
+While it asks that, the lab now keeps one guest from being stopped, so that one move is still open.

@@ -1,6 +1,7 @@
 """Strikes a scenario's faults, each at its moment, and undoes them."""
 
 import concurrent.futures
+import contextlib
 import random
 import threading
 import time
@@ -13,11 +14,17 @@ from .scenario import CONTROL_HOSTS, CONTROL_ROLES, MOMENTS_IN_A_MOVE
 from .targets import Targets
 
 _POLL = 0.02
+_ROLES_OF_OPEN_MOVES = ("source", "destination", "dedup-server", "rack-lead", "destination-lead")
 
 
 def strike_now(cluster, injector, fault, random, known=None, **details):
     hosts = Targets(cluster, injector, random, known).find(fault.target)
     return injector.strike(fault.do, fault.target, hosts, fault.limit, **details)
+
+
+def _announce(fault, strike):
+    print(f"lab: {fault.do} of {fault.target} ({', '.join(strike.hosts[:3])})", flush=True)
+    return strike
 
 
 class _Progress:
@@ -132,8 +139,7 @@ class Schedule:
         strike = strike_now(
             self._cluster, self._injector, fault, draw, known, index=index, **details
         )
-        print(f"lab: {fault.do} of {fault.target} ({', '.join(strike.hosts[:3])})", flush=True)
-        return strike
+        return _announce(fault, strike)
 
     def _keep_trying(self, attempt, stop):
         """`stop` waits a little, and says whether to give up after one more attempt."""
@@ -155,9 +161,29 @@ class Schedule:
                 due = gone >= fault.share * len(self._leaving) - 1e-9
             if not due:
                 raise NotYet("the command returned first")
-            return self._strike(index, fault)
+            if fault.share is None or fault.target not in _ROLES_OF_OPEN_MOVES:
+                return self._strike(index, fault)
+            with self._one_move_kept_open(index):
+                targets = Targets(self._cluster, self._injector, self._draws[index])
+                hosts = targets.find(fault.target)
+            strike = self._injector.strike(fault.do, fault.target, hosts, fault.limit, index=index)
+            return _announce(fault, strike)
 
         return self._keep_trying(attempt, lambda: self._returned.wait(_POLL))
+
+    @contextlib.contextmanager
+    def _one_move_kept_open(self, index):
+        """On a busy machine, all the other moves can end while the lab asks which are open."""
+        logs = self._cluster.layout.guest_log
+        remaining = self._progress.remaining()
+        guest = next((g for g in remaining if read_lines(logs(g))[-1]["event"] != "pause"), None)
+        if guest:
+            self._breakpoints.set(guest, "stopping", index)
+        try:
+            yield
+        finally:
+            if guest:
+                self._breakpoints.release(guest, "stopping", index)
 
     def _strike_at_the_end(self, index, fault):
         deadline = time.monotonic() + 30  # for a role that an earlier fault has left vacant

@@ -38,7 +38,8 @@ def test_the_page_follows_a_drain(lab):
 
         wait_for(lambda: read("#verdict") == ["Safe to switch off"])
         wait_for(lambda: read(".rack .quiet") == ["cordoned", "4 guests"])
-        assert read(".rack.leaving .host i", "e.style.transform") == ["scaleY(0)"] * 2
+        # The page asks for the status apart from the drain, so that may be from before the commits.
+        wait_for(lambda: read(".rack.leaving .host i", "e.style.transform") == ["scaleY(0)"] * 2)
         assert read("#moves td").count("committed") == 4
         assert sum(int(title.split()[0]) for title in read("#pauses rect title")) == 4
         assert read("#savings b")[0] == "33.6 MB"

@@ -37,7 +37,12 @@ Task<> Moves::arrive(move::DestinationMove& move, Instance instance) {
     co_return co_await move.take_over();
   };
   const RunDecision decision = co_await await_decision(instance->name(), steps());
-  if (decision == RunDecision::kEnd) co_return co_await guests_.destroy(instance);
+  if (decision == RunDecision::kEnd) {
+    co_await guests_.destroy(instance);
+    if (instance->definition().has_libvirt())
+      domains_->forget_arrival(instance->definition().libvirt(), instance->instance());
+    co_return;
+  }
   GANGWAY_CHECK(decision == RunDecision::kRun);  // only a source keeps an instance paused
   instance->note_running();
   guests_.note_running(*instance);
@@ -154,8 +159,15 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
     co_await domains_->note_arrival(record->definition().libvirt(), instance);
   proto::GuestDefinition definition = record->definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record->owner());
-  const auto local_guest =
-      co_await guests_.create(definition, instance, guest::Start::kEmpty, {}, request.offer());
+  Instance local_guest;
+  if (const auto error = co_await try_await(
+          guests_.create(definition, instance, guest::Start::kEmpty, {}, request.offer()),
+          local_guest)) {
+    // A directory that is still there is an earlier daemon's, and so may be a copy.
+    if (definition.has_libvirt() && !std::filesystem::exists(guests_.directory_of(instance)))
+      domains_->forget_arrival(definition.libvirt(), instance);
+    throw Error(*error);
+  }
   guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {

@@ -42,6 +42,10 @@ class Domains {
   bool has_arrived(const guest::LocalGuest& instance) const {
     return notes_.arrival(instance.definition().libvirt().uuid()) == instance.instance();
   }
+  // For an instance that is gone, and that the ledger will never take for the guest.
+  void forget_arrival(const proto::LibvirtDomain& domain, InstanceId instance) const {
+    if (notes_.arrival(domain.uuid()) == instance) notes_.set_arrival(domain.uuid(), 0);
+  }
 
   void on_store_changed() { watcher_.on_store_changed(); }
 

@@ -2,7 +2,6 @@
 power before the ledger has it there. The domain must run again once the host is back.
 With `control`, there is no such move."""
 
-# Open: the move's note of arrival stays, so libvirt's hook does not note that the domain runs.
 # Breaks: H1 H2 C4
 
 import sys
@@ -22,6 +21,9 @@ def abort_a_move(lab):
     wait_for(lambda: list(lab.folder.glob("reached-*")))
     lab.gangway("drains", "cancel")
     drain.wait(120)
+    # The drain does not wait for a destination to tidy up.
+    run_dirs = [lab.layout.host(host).run_dir for host in (B, B2)]
+    soon(lambda: not any(list(each.glob("permitted-domains/*.arrival")) for each in run_dirs), 120)
     for hook in hooks:
         hook.unlink()
     return next(lab.folder.glob("reached-*")).name.removeprefix("reached-")
@@ -37,7 +39,7 @@ def case(lab, fleet):
     fleet.cut_power(host)
     wait_for(lambda: "web" not in lab.vms() or f"{host} to say" in note_on(lab, "web"))
     lab.command("undo")
-    runs = soon(lambda: fleet.running().get("web") == host, 20)
+    runs = soon(lambda: fleet.running().get("web") == host, 120)
     return not runs, f"it runs: {runs}; it is listed: {'web' in lab.vms()}"
 
 

@@ -46,6 +46,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
+- **Open:** [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
@@ -116,6 +117,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A move misses what happens to its domain (`meanwhile`)
 
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
+- **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
 - [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
@@ -123,7 +125,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
-- [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
@@ -169,6 +170,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
+- **Open:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - **Open:** [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
 - **Partly fixed:** [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
 - **Partly fixed:** [A host asks which files another host has](host-probes-anothers-files.md)
@@ -220,8 +222,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
 - **Open:** [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
+- **Partly fixed:** [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)

@@ -93,6 +93,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |
 | [promise-check.md](promise-check.md) | A verdict on each of the 96 promises, and the records behind it |
 | [missing-answers.md](missing-answers.md) | Every place that reads a missing answer, record or file, and what it assumes |
+| [suspicions.md](suspicions.md) | Suspicions from reading the code that proved harmless, and why |
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |

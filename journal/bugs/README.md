@@ -303,6 +303,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The cap is passed (`cap`)
 
+- **Open:** [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - **Open:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - **Partly fixed:** [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)

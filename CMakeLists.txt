@@ -24,6 +24,9 @@ if(CCACHE)
   add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
 endif()
 
+# Sanitizers find misuse of memory and races; neither gain nor cost was measured. They are off
+# because they slow the programs, and stop them at the first report. Turn them on, with `make
+# sanitize`, after a change to threads, lifetimes or parsers. See journal/fuzzing.md.
 set(GANGWAY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(GANGWAY_SANITIZE)
   add_compile_options(-fsanitize=${GANGWAY_SANITIZE} -fno-sanitize-recover=all

@@ -18,6 +18,7 @@ api::NewVm read_definition(const ConfigTable& table) {
   if (table.has("rack")) vm.set_rack(table.name("rack"));
   if (table.has("tenant")) definition.set_tenant(table.name("tenant"));
   if (table.has("group")) definition.set_group(table.name("group"));
+  // Isolation is off by default: see --isolated in commands/vm.cc, and journal/names.md.
   if (table.has("isolated")) definition.set_isolated(table.flag("isolated"));
   if (definition.isolated() && !table.has("tenant")) table.reject("isolated", "needs a tenant");
 

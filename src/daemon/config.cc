@@ -17,6 +17,9 @@ constexpr char kLibvirtRunDir[] = "/run/libvirt";
 LogSettings read_log(const ConfigTable& table) {
   LogSettings log;
   if (table.has("level")) log.level = table.one_of("level", {"debug", "info", "warning", "error"});
+  // JSON gives a log collector the drain, the move and the guest as fields; the gain was not
+  // measured. It is off because people read text more easily. Turn it on if a program reads the
+  // log. It has no journal entry; see docs/configuration.md.
   if (table.has("format")) log.json = table.one_of("format", {"text", "json"}) == "json";
   return log;
 }
@@ -33,7 +36,15 @@ guest::Settings read_guests(const ConfigTable& table) {
   if (table.has("emulated_program")) {
     guests.emulated_program = read_program(table, "emulated_program");
   }
+  // A URI makes this host's domains movable, and has them restarted after a loss of power; that is
+  // not a gain that was measured. It is off because Gangway then decides whether those domains may
+  // start, and after a reboot they wait for the control hosts. Set it on every host that runs
+  // libvirt. See journal/libvirt-domains.md.
   if (table.has("libvirt_uri")) guests.libvirt_uri = table.text("libvirt_uri");
+  // Each entry lets in domains that would be refused, such as those with block devices or local
+  // base images; how many need one was not measured. The list is empty because an entry also gives
+  // that path or element to any host that has been taken over. Add one when a dry run names it and
+  // you accept that. See journal/hostile-hosts.md.
   if (table.has("allow")) guests.allow = table.texts("allow");
   if (table.has("track_writes")) guests.track_writes = table.flag("track_writes");
   return guests;
@@ -42,6 +53,10 @@ guest::Settings read_guests(const ConfigTable& table) {
 agent::HookSettings read_hooks(const ConfigTable& table) {
   table.allow_only({"before_move", "after_move", "timeout"});
   agent::HookSettings hooks;
+  // The hooks let a site veto a move, or tell its own tools of one; neither gain nor cost was
+  // measured. They are off because only the site knows the commands, and a move waits for the
+  // first. Set them if other tools must follow a domain. They have no journal entry of their own;
+  // see docs/libvirt.md, and journal/refusals.md for the veto.
   if (table.has("before_move")) hooks.before_move = table.texts("before_move");
   if (table.has("after_move")) hooks.after_move = table.texts("after_move");
   // A drain waits a minute for its last hooks.
@@ -57,6 +72,9 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
                        .control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = root.size("memory", kPageSize),
                        .run_dir = root.path("run_dir")};
+  // An address serves this host's own /metrics and /healthz; neither gain nor cost was measured. It
+  // is off because it opens one more port, and no drain needs it. Set it if you monitor each host.
+  // journal/hostile-hosts.md, under "Also", tells only how they are printed.
   if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
   if (host.guests.libvirt_uri.empty()) host.unmanaged_libvirt = kLibvirtRunDir;
@@ -69,6 +87,9 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
   if (root.has("log")) {
     const ConfigTable log = root.table("log");
     log.allow_only({"level", "format", "arrivals"});
+    // The log of arrivals lets an audit count for itself the pages that crossed twice; neither gain
+    // nor cost was measured. It is off because it holds each page's digest unencrypted. Turn it on
+    // for an audit, with the file on a tmpfs. See journal/vault-encryption.md.
     if (log.has("arrivals")) host.arrivals_log = log.path("arrivals");
     const Path within = host.arrivals_log.lexically_relative(root.path("data_dir"));
     if (!within.empty() && *within.begin() != "..") {
@@ -97,6 +118,10 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   control.allow_only({"api", "default_cap", "copies", "power_probe", "restart_domains"});
   const ConfigTable store = root.table("store");
   store.allow_only({"members", "external"});
+  // `external` lets a site run the store with its own tools for etcd; the gain was not measured. It
+  // is off because Gangway's supervisor then cannot keep a member with an old disk from voting.
+  // Turn it on only for an etcd that meets the conditions of docs/store.md. See
+  // journal/structure.md and journal/store-rejoin.md.
   ControlHostConfig host{.api_address = net::read_address(control, "api"),
                          .members = read_members(store),
                          .external_store = store.has("external") && store.flag("external")};
@@ -107,6 +132,10 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   host.coordinator.store_members = host.members;
   if (root.has("rack")) host.coordinator.rack = root.name("rack");
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
+  // A probe has a dead host's guests restarted without an operator's `confirm-off`; the time saved
+  // was not measured. It is off because only the site knows the command, and a probe that wrongly
+  // says "off" can start a guest twice. Set it wherever a host's power can be read reliably. See
+  // journal/unobserved-hosts.md and journal/bugs/probe-that-is-wrong-for-one-host.md.
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
   if (control.has("restart_domains")) {
     host.coordinator.restart_domains = control.flag("restart_domains");

@@ -85,6 +85,10 @@ int main(int argc, char** argv) {
                                                 net::kProtocolVersion));
   app.add_option("--config", options.config, "The configuration")->required()->type_name("FILE");
   app.add_flag("--check", options.check, "Only check the configuration and the certificate");
+  // --abandon brings back a store that waits for a lost member; that is not a gain that was
+  // measured. It is off because a decision that only that member has is lost. Give it for one
+  // start, once that member's disk cannot be brought back. See docs/store.md and
+  // journal/bugs/dying-etcd-lets-an-old-disk-undo-a-write.md.
   app.add_subcommand("store", "Run this control host's member of the store")
       ->callback([&] { options.store = true; })
       ->add_option("--abandon", options.abandon,

@@ -18,6 +18,10 @@ void check_address(const ConfigTable& table, std::string_view key, const std::st
 
 TlsFiles read_tls_files(const ConfigTable& tls) {
   tls.allow_only({"authority", "certificate", "key", "revoked"});
+  // `revoked` shuts out a certificate before it expires; that is not a gain that was measured. It
+  // is off because the site must copy the list to each host. Set it everywhere from the start, so
+  // that a stolen key needs only a new list. It has no journal entry of its own; see
+  // docs/security.md.
   return {tls.path("authority"), tls.path("certificate"), tls.path("key"),
           tls.has("revoked") ? tls.path("revoked") : Path()};
 }

@@ -18,8 +18,13 @@ def as_case(script):
     marks = [pytest.mark.long, needs_root]
     if re.search("^# Open:", text, re.MULTILINE):
         marks += [pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue", strict=False)]
+    # GANGWAY_STOCK_HOSTS adds whole Debian machines with NFS, on which libvirt changes the owners
+    # of disks as it does at a site. It is off because each script takes 4 to 9 minutes. Set it
+    # after a change to how a domain arrives. See journal/bugs/spare-copy-takes-the-guests-disks.md.
     if "from machines import" in text and not os.environ.get("GANGWAY_STOCK_HOSTS"):
         marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
+    # GANGWAY_SLOW_SCRIPTS adds the scripts that are too long for CI, which is why it is off; the
+    # gain was not measured. Set it before a release. Each script has its entry in journal/bugs.
     if re.search("^# Slow:", text, re.MULTILINE) and not os.environ.get("GANGWAY_SLOW_SCRIPTS"):
         marks.append(pytest.mark.skip(reason="set GANGWAY_SLOW_SCRIPTS=1 to run it"))
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")

@@ -202,6 +202,15 @@ int main(int argc, char** argv) {
   app.add_option("--seed", first, "The first seed");
   app.add_option("--seeds", count, "How many; a single one prints its log");
   app.add_option("--jobs", jobs, "How many at a time")->check(CLI::PositiveNumber);
+  // Each flag below draws another kind of run, and is off because it replaces the ordinary one. Use
+  // it for a campaign after a change to what it tests. What each has found is in journal/:
+  //   --stalls       five seeds showed a drain that outlasted its limit (stalls.md, and
+  //                  bugs/drain-outlasts-its-limit-on-a-hung-mirror.md)
+  //   --domains      14 of its first 200 seeds failed (libvirt-domains.md)
+  //   --dead-disk    all 20 seeds fail without bugs/move-behind-a-dead-disk-never-commits.md's fix
+  //   --standstills  not measured (bugs/guest-that-stands-still-is-listed-as-running.md)
+  //   --unreadable   four bugs (missing-answers.md)
+  //   --steering     not measured (resends.md)
   bool stalls = false;
   app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
   bool domains = false;

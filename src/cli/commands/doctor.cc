@@ -12,6 +12,9 @@ constexpr int kMaxNamesShown = 12;
 struct Options {
   std::vector<std::string> places;
   std::optional<std::string> max_pause;
+  // A trial shows by a real move what no examination can, that two hosts' QEMUs move a domain; the
+  // gain was not measured. It is off because it starts a domain, where the doctor otherwise only
+  // looks. Use it after an installation or an upgrade. See journal/doctor.md.
   bool trial = false;
 };
 

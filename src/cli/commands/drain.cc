@@ -23,6 +23,11 @@ struct Options {
   std::optional<std::string> deadline;
   std::string dedup = "rack";
   std::string compress = "auto";
+  // "full" reads all memory in each pause, and so does not rely on the kernel's record of writes.
+  // That gain was not measured. It is off because pauses grow with memory: with guests of 8 GiB the
+  // median was 494 ms, not 30 (one run each), and the default limit refused 15 of the 32 guests of
+  // `mixed-sizes`. Turn it on, with a longer --max-pause, if you do not trust that record on your
+  // kernel. See journal/short-pause.md and journal/full-read.md.
   std::string verify = "auto";
   std::string report;
   bool dry_run = false;

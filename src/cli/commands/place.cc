@@ -187,6 +187,9 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command = add(group, "set", "Change some of a group's rules", set_group);
   command->add_option("GROUP", options->name, "The group, as the guests' definitions name it")
       ->required();
+  // Separate hosts keep one host's failure from taking a whole group; neither gain nor cost was
+  // measured. It is off because a guest is refused if no host is left for it. Turn it on for guests
+  // that stand in for each other. See journal/coordinators.md.
   command->add_flag_function(
       "--separate-hosts,!--no-separate-hosts",
       [options](int64_t count) { options->separate_hosts = count > 0; },

@@ -207,6 +207,11 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
   add_value(command, "--tenant", "NAME", options->tenant, "Their tenant");
+  // Isolation keeps other tenants from learning what a guest holds by the pages that they share
+  // with it. It is off because pages that tenants have in common then cross once more for that
+  // tenant; neither gain nor cost was measured. Turn it on for a tenant that must not share with
+  // the others. See journal/names.md and journal/second-review.md.
+  //
   // Not add_flag(), which would set `isolated` to false when neither flag is given.
   command->add_flag_function(
       "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },

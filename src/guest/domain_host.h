@@ -42,8 +42,9 @@ class DomainHost {
   virtual Stamps stamps_of_active(const proto::LibvirtDomain& domain) = 0;
   // A number that nearly always changes when any domain is started, stopped or changed.
   virtual uint64_t activity() = 0;
-  // Whether a move has paused the domain, by the word of its QEMU alone. It asks no libvirtd.
-  virtual bool is_held(const proto::LibvirtDomain&) { return false; }
+  // Whether Gangway has paused the domain, as the instance whose directory has been lost. It asks
+  // no libvirtd.
+  virtual bool is_held(const proto::LibvirtDomain&, const Path& /*directory*/) { return false; }
   // Whether libvirt is ending the domain's process because a migration has succeeded. It asks no
   // libvirtd.
   virtual bool is_migration_ending(const proto::LibvirtDomain&) { return false; }

@@ -18,7 +18,10 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   if (definition.has_libvirt()) {
     if (how == Start::kEmpty)
       return libvirt::Domain::receive(settings, definition, directory, offer);
-    return libvirt::Domain::attach(settings, definition, directory, how == Start::kBoot);
+    auto domain = libvirt::Domain::attach(settings, definition, directory, how == Start::kBoot);
+    if (how == Start::kFound && !domain->is_held())
+      libvirt::remove_left_links(settings.libvirt_uri, definition.libvirt().uuid());
+    return domain;
   }
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import libvirt
 import pytest
-from domains import Fleet
+from domains import Fleet, disk, xml
 from gangway_lab import processes
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, in_last_rounds, patient_fleet
@@ -99,6 +99,18 @@ def test_a_source_that_loses_power_leaves_no_link(lab):
         fleet.cut_power(SOURCE)
     wait_for(lambda: fleet.running().get("web", SOURCE) != SOURCE, 120)
     wait_for(lambda: not list(images.glob(".gangway-*")), 120)
+
+
+def test_a_start_by_hand_removes_the_link_that_a_lost_source_has_left(lab):
+    fleet, images = Fleet(lab), lab.layout.guests
+    path = images / "web.img"
+    path.write_bytes(bytes(1 << 20))
+    domain = fleet.connection(SOURCE).defineXML(xml("web", devices=disk(path)))
+    link = images / f".gangway-{domain.UUIDString()}-{path.stat().st_ino}"
+    os.link(path, link)
+    domain.create()
+    fleet.wait_until_listed({"web": SOURCE})
+    assert path.exists() and not link.exists()
 
 
 def test_a_domain_is_restarted_though_its_shared_base_image_has_been_written_to(lab):

@@ -142,6 +142,17 @@ def test_the_sources_copy_runs_on_after_an_abort_though_run_dir_was_emptied(lab)
     assert list(fleet.copies("web").values()) == [RUNNING]
 
 
+def test_a_quiet_stop_ends_though_run_dir_was_emptied(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "stopping") as (drain, _, _):
+        lab.command("strike", "kill", SOURCE)
+    empty_run_dir(lab, SOURCE)
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert list(fleet.copies("web").values()) == [RUNNING]
+
+
 def test_a_domain_that_others_ran_does_not_go_back_though_libvirtd_missed_its_end(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/domains/reconciler.h"
+#include "ledger/rules/uncommitted.h"
 #include "move/verification.h"
 
 namespace gangway::agent {
@@ -9,17 +10,21 @@ namespace gangway::agent {
 using guest::DomainHost;
 using Stage = move::ArrivalNote::Stage;
 
-// A source's copy is lost to this daemon if run_dir has been emptied. It would then stay paused for
+// Either copy is lost to this daemon if run_dir has been emptied. It would then stay paused for
 // ever, whether it is the guest or a spare copy.
 Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
   const proto::LibvirtDomain& domain = record.definition().libvirt();
   const proto::DomainNote* note = notes_.find(domain.uuid());
-  if (note == nullptr || note->instance() == 0 || note->boot_id() != self_.boot_id ||
-      note->guest() != record.definition().name() || guests_.domain(domain.uuid())) {
+  const bool has_arrived = record.owner() == self_.host && record.boot_id() == self_.boot_id &&
+                           ledger::awaits_arrival(record);
+  const bool has_note = note != nullptr && note->instance() != 0 &&
+                        note->boot_id() == self_.boot_id &&
+                        note->guest() == record.definition().name();
+  if ((!has_arrived && !has_note) || guests_.domain(domain.uuid())) co_return;
+  const InstanceId instance{has_arrived ? record.instance() : note->instance()};
+  const Path directory = guests_.directory_of(instance);
+  if (!co_await libvirt_.peek([&](DomainHost& host) { return host.is_held(domain, directory); }))
     co_return;
-  }
-  const InstanceId instance{note->instance()};
-  if (!co_await libvirt_.peek([&](DomainHost& host) { return host.is_held(domain); })) co_return;
   spdlog::warn("found the paused copy of a move, which run_dir no longer had: guest={}",
                record.definition().name());
   co_await guests_.create(record.definition(), instance, guest::Start::kFound);

@@ -5,16 +5,29 @@
 
 namespace gangway::guest::libvirt {
 
+// For what must last as long as libvirt's own state of a domain, whatever becomes of run_dir.
+inline constexpr char kBesideLibvirt[] = "/run/libvirt/gangway";
+Path make_path_beside_libvirt(const std::string& name);  // it makes the directory
+
+// These are in an instance's directory.
+inline constexpr char kProcess[] = "process";
+inline constexpr char kHasBegun[] = "has-begun-to-leave";
+
 // A note in an instance's directory that Gangway has paused its domain, or is about to. Others may
 // pause a domain too, so only one that is held is ever resumed, by this daemon or a later one. Any
 // thread may call.
 //
 // Meanwhile the guest may be given to another host. So a hold also withdraws the domain's permit
 // (DomainHost::install_guard), and nobody can end the paused instance and start a second guest.
+//
+// Without the note, the pause could not be told from a user's. So it has a copy beside libvirt's
+// state, which names the instance and its process.
 class Hold {
  public:
   Hold(const Path& directory, const std::string& uuid)
-      : file_(directory / "hold"), permit_(permits_dir(directory.parent_path()) / uuid) {}
+      : file_(directory / "hold"),
+        permit_(permits_dir(directory.parent_path()) / uuid),
+        copy_(Path(kBesideLibvirt) / (uuid + ".hold")) {}
 
   // A domain that was not running stays paused when the hold ends.
   void begin(bool was_running) const { write(was_running ? kWasRunning : "paused"); }
@@ -23,8 +36,15 @@ class Hold {
   void begin_owing_a_suspend() const { write(kOwesSuspend); }
   void end() const {
     replace_unsynced_file(permit_, "");
+    remove_copy();
     std::filesystem::remove(file_);
   }
+
+  // Whether the copy is of this instance, and its process lives. The directory need not exist.
+  bool has_copy() const;
+  void restore() const;     // from that copy, if there is one
+  void write_copy() const;  // once the directory has the process
+  void remove_copy() const;
 
   bool exists() const { return std::filesystem::exists(file_); }
   auto began_at() const { return std::filesystem::last_write_time(file_); }
@@ -40,10 +60,12 @@ class Hold {
   void write(std::string_view what) const {
     replace_unsynced_file(file_, what);
     std::filesystem::remove(permit_);
+    write_copy();
   }
 
   Path file_;
   Path permit_;
+  Path copy_;
 };
 
 }  // namespace gangway::guest::libvirt

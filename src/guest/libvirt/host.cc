@@ -209,7 +209,9 @@ class Host final : public DomainHost {
     return stamps_of(domain.name());
   }
   uint64_t activity() override { return libvirt::activity(); }
-  bool is_held(const proto::LibvirtDomain& domain) override { return Domain::is_latched(domain); }
+  bool is_held(const proto::LibvirtDomain& domain, const Path& directory) override {
+    return Domain::is_latched(domain) || Hold(directory, domain.uuid()).has_copy();
+  }
 
   std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
     return connection_.call(

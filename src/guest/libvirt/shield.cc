@@ -6,11 +6,13 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <future>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -40,6 +42,12 @@ void enter_libvirtds_mounts() {
   if (mounts && ::unshare(CLONE_FS) == 0) ::setns(mounts.descriptor(), CLONE_NEWNS);
 }
 
+bool is_mount_point(const Path& path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // The guest has written to the file, so a read-only mount there is the shield.
 void set_read_only(const Path& path, bool is_wanted) {
   const char* file = path.c_str();
@@ -61,7 +69,9 @@ void set_read_only(const Path& path, bool is_wanted) {
 
 struct Shield::State {
   const Path list;
-  const Path mark;  // it exists while a mount may
+  // It exists while a mount may. It lists the files that were no mount points before, since a
+  // daemon that dies as it makes a mount may leave that writable.
+  const Path mark;
   std::atomic<bool> is_wanted = false;
   std::mutex mutex;  // for the mounts
 };
@@ -70,7 +80,7 @@ Shield::Shield(const Path& directory)
     : state_(std::make_shared<State>(directory / kOwnersAtSource, directory / kMark)) {}
 
 void Shield::raise() const {
-  if (Owners(state_->list).has_files() && std::ofstream(state_->mark)) set(true);
+  if (Owners(state_->list).has_files() && std::ofstream(state_->mark, std::ios::app)) set(true);
 }
 
 void Shield::lower() const {
@@ -108,8 +118,19 @@ void Shield::set(bool is_wanted) const {
   std::packaged_task task([state = state_, paths = Owners(state_->list).paths()] {
     const std::lock_guard lock(state->mutex);
     const File directory(::open(state->mark.parent_path().c_str(), O_PATH | O_CLOEXEC));
+    std::set<Path> unmounted;
+    std::ifstream lines(state->mark);
+    for (Path path; lines >> path;) unmounted.insert(path);
+    std::ofstream mark;
+    if (lines.is_open()) mark.open(state->mark, std::ios::app);
     enter_libvirtds_mounts();
-    for (const Path& path : paths) set_read_only(path, state->is_wanted);
+    for (const Path& path : paths) {
+      const bool is_wanted = state->is_wanted;
+      if (is_wanted && !is_mount_point(path)) mark << path << '\n' << std::flush;
+      set_read_only(path, is_wanted);
+      if (!is_wanted && unmounted.contains(path) && is_mount_point(path))
+        ::umount2(path.c_str(), MNT_DETACH);
+    }
     if (!state->is_wanted) ::unlinkat(directory.descriptor(), state->mark.filename().c_str(), 0);
   });
   const std::future<void> done = task.get_future();

@@ -1,8 +1,6 @@
-"""The destination's daemon dies just after Finish, and its run_dir is emptied. Nothing says then
-that the domain is to run, so it stays paused until somebody resumes it. With `control`, run_dir stays.
+"""The destination's daemon dies just after Finish, and its run_dir is emptied. The next daemon
+must resume the domain all the same. With `control`, run_dir stays.
 """
-
-# Open: expected to fail until this defect is fixed.
 
 import sys
 

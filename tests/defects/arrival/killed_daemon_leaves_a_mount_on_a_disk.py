@@ -2,8 +2,6 @@
 has left, no mount must be left on the disk. With `control`, it is killed after both.
 """
 
-# Open: a bind mount that was never made read-only is not known for Gangway's, and stays.
-
 import subprocess
 import sys
 from pathlib import Path

@@ -15,7 +15,6 @@
 namespace gangway::guest::libvirt {
 namespace {
 
-constexpr char kHasBegun[] = "has-begun-to-leave";
 constexpr char kSavedOnce[] =
     "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if only "
     "for a moment";

@@ -287,4 +287,12 @@ void remove_left_links(virConnectPtr connection, const DomainHandle& domain) try
   spdlog::warn("looking for links that a move has left: {}", error.what());
 }
 
+// Its connection is its own, so that storage that hangs holds up no other call about the domain.
+void remove_left_links(const std::string& uri, const std::string& uuid) try {
+  Connection(uri).call("looking for links that a move has left", uuid, kStorageTimeout,
+                       [uuid](virConnectPtr to) { remove_left_links(to, get_domain(to, uuid)); });
+} catch (const Error& error) {
+  spdlog::warn("{}: uuid={}", error.what(), uuid);
+}
+
 }  // namespace gangway::guest::libvirt

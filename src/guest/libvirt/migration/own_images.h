@@ -46,5 +46,7 @@ class OwnImages {
 // For a domain that has just been booted, whose last host may have lost power in a move. The links
 // would keep the data of a disk that is deleted. For the work of a Connection's call.
 void remove_left_links(virConnectPtr connection, const DomainHandle& domain);
+// The same for one that others have started. It waits only briefly, and does not throw.
+void remove_left_links(const std::string& uri, const std::string& uuid);
 
 }  // namespace gangway::guest::libvirt

@@ -1,7 +1,12 @@
 # A command succeeds on the source's copy while its daemon is down
-Cause: arrival. State: open.
+Cause: arrival. State: partly fixed.
 
 **How it showed.** The source's daemon died between the handover and the commit. `virsh desc --live` there succeeded, and the guest never had the change.
 **What caused it.** Only a job keeps commands out, and that ends with the daemon's connection or with libvirtd.
-**What was tried.** QEMU itself refuses only the resume, by [the latch](held-copy-is-resumed-while-its-daemon-is-down.md). A second process that keeps the job would cover the daemon's death but not libvirtd's; it was not built. A changed definition is kept, with an event.
-**The test.** `tests/defects/arrival/command_succeeds_on_the_spare_copy.py`
+**The fix.** libvirt ends a job when its connection's socket closes. So from the moment at which [the latch](held-copy-is-resumed-while-its-daemon-is-down.md) closes, a shell has that socket open too (`guest/libvirt/migration/holder.h`).
+The command then waits for the job, and fails after 30 s or when the copy ends. The next daemon ends the copy in that same job, since a waiting command would get through between two jobs.
+It costs the start of one process in each pause, and `KillMode=process` in the unit, so a hook that is running outlives the daemon too.
+**What is left.** No job outlasts libvirtd, except those of a post-copy migration and of a backup, which lets changes through. After its restart a command can succeed until the daemon begins another job, within a second if it runs.
+A holder that began jobs itself would still lose the race with a command that waits at libvirtd's socket. A changed definition is kept, with an event.
+**The test.** `tests/defects/arrival/command_succeeds_on_the_spare_copy.py`, and `tests/e2e/test_held_copies.py::test_a_command_that_waits_for_the_spare_copy_fails_though_the_daemon_restarts`.
+For what is left, `tests/defects/arrival/command_succeeds_on_the_spare_copy_after_libvirtd_restarts.py`.

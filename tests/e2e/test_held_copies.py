@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import libvirt
@@ -34,6 +35,19 @@ def try_to_resume(fleet, host, name):
         libvirt.open(fleet.uris[host]).lookupByName(name).resume()
     except libvirt.libvirtError as error:
         return str(error)
+
+
+def holders(lab):
+    everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
+    return {pid for pid in everything if "gangway-holder" in processes.arguments(pid)}
+
+
+def end_holder(lab, fleet, name):
+    """For a source whose daemon is down. Only the latch is left, as after a restart of libvirtd."""
+    domain = fleet.domain(SOURCE, name)
+    folder = lab.layout.host(SOURCE).libvirt_run / "libvirt/gangway"
+    (folder / f"{domain.UUIDString()}.holder").write_text("\n")
+    wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
 
 
 def empty_run_dir(lab, host):
@@ -99,6 +113,7 @@ def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
         lab.command("strike", "kill", mirror)  # so the move cannot commit
     before = resumes_on(lab, "web", SOURCE)
     lab.command("strike", "kill", SOURCE)
+    end_holder(lab, fleet, "web")
     assert try_to_resume(fleet, SOURCE, "web")
     lab.command("strike", "kill-libvirtd", SOURCE)
     lab.command("undo", "kill-libvirtd", SOURCE)
@@ -125,6 +140,40 @@ def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
     wait_for(lambda: list(qemu_processes(lab, "web")) == [qemu])
     assert resumes_on(lab, "web", SOURCE) == before
     assert Hosts(lab).copies("web") == {destination: RUNNING}
+
+
+@pytest.mark.parametrize("job", ["the move's", "the keeper's"])
+def test_a_command_that_waits_for_the_spare_copy_fails_though_the_daemon_restarts(lab, job):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
+        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    if job == "the keeper's":
+        first = wait_for(lambda: holders(lab))
+        lab.command("strike", "kill-libvirtd", SOURCE)
+        lab.command("undo", "kill-libvirtd", SOURCE)
+        wait_for(lambda: holders(lab) - first)
+    lab.command("strike", "kill", SOURCE)
+    stop = threading.Event()
+
+    def insist():
+        command = ["virsh", "-c", fleet.uris[SOURCE], "desc", "web", "--live", "changed"]
+        while subprocess.run(command, capture_output=True).returncode != 0:
+            if stop.wait(0.01):
+                return False
+        return True
+
+    with ThreadPoolExecutor() as pool:
+        has_succeeded = pool.submit(insist)
+        try:
+            lab.command("undo", "kill")
+            assert drain.wait(300) == 0
+            wait_for(lambda: list(qemu_processes(lab, "web")) == [qemu])
+        finally:
+            stop.set()
+    assert not has_succeeded.result()
+    wait_for(lambda: not holders(lab))
 
 
 def test_the_sources_copy_runs_on_after_an_abort_though_run_dir_was_emptied(lab):

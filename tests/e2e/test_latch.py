@@ -19,6 +19,7 @@ from harness import needs_root, wait_for
 from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
 from test_held_copies import (
     RUNNING,
+    end_holder,
     kill_daemon_after_finish,
     resumes_on,
     root_arrived,
@@ -26,7 +27,7 @@ from test_held_copies import (
     with_disk,
 )
 from test_wrong_store import CONTROL, await_marks, disputing, status
-from virt import qemu_processes
+from virt import libvirtd_of, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -126,6 +127,7 @@ def test_a_snapshot_of_the_sources_copy_does_not_keep_it_paused(lab):
         before = resumes_on(lab, "db", SOURCE)
         lab.command("strike", "kill", SOURCE)
         processes.kill([qemu])
+    end_holder(lab, fleet, "db")
     domain = fleet.domain(SOURCE, "db")
     for name in ("first", "second"):
         xml = f"<domainsnapshot><name>{name}</name></domainsnapshot>"
@@ -205,6 +207,7 @@ def test_the_documented_command_releases_a_copy_without_gangway(lab):
     with root_arrived(lab, "web") as (_, qemu, _):
         lab.command("strike", "kill", SOURCE)
         processes.kill([qemu])
+    end_holder(lab, fleet, "web")
     assert "dump" in try_to_resume(fleet, SOURCE, "web")
     lab.command("strike", "kill-libvirtd", SOURCE)
     manual = (Path(__file__).parents[2] / "docs/libvirt.md").read_text()
@@ -213,6 +216,23 @@ def test_the_documented_command_releases_a_copy_without_gangway(lab):
     lab.command("undo", "kill-libvirtd", SOURCE)
     wait_for(lambda: try_to_resume(fleet, SOURCE, "web") is None)
     wait_for(lambda: lab.log("web")[-1]["event"] == "resume")
+
+
+def test_libvirtd_outlives_a_daemon_that_dies_as_it_opens_the_latch(lab):
+    """The test reads the pipe, as that daemon's last deed, so QEMU ends its dump after the death."""
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    (source,), libvirtd = qemu_processes(lab, "web"), libvirtd_of(lab, SOURCE)
+    with root_arrived(lab, "web") as (drain, qemu, _):
+        before = resumes_on(lab, "web", SOURCE)
+        lab.command("strike", "kill", SOURCE)
+        processes.kill([qemu])
+    read = f"find /proc/{source}/fd -lname 'pipe:*' -perm -600 -exec cat {{}} +"
+    subprocess.run(read, shell=True, stdout=subprocess.DEVNULL, timeout=120)
+    lab.command("undo", "kill")
+    wait_for(lambda: resumes_on(lab, "web", SOURCE) > before or not processes.is_alive(libvirtd))
+    assert processes.is_alive(libvirtd)
+    assert drain.wait(300) == 0
 
 
 def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_can_resume(lab):

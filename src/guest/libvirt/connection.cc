@@ -9,6 +9,8 @@
 #include <set>
 #include <thread>
 
+#include "guest/libvirt/event_loop.h"
+
 namespace gangway::guest::libvirt {
 namespace {
 
@@ -29,12 +31,14 @@ struct Connection::State {
     handle.reset();
     virConnectPtr opened = virConnectOpen(uri.c_str());
     if (opened == nullptr) throw Error(Error::kUnknown, "{}", last_error().what());
+    socket = event_loop::take_socket();
     return handle = Handle(opened, close_soon);
   }
 
   const std::string uri;
   std::mutex opening;
   Handle handle;  // under `opening`
+  std::atomic<int> socket = -1;
   // libvirtd serves only five calls of a connection at once, so one that hangs is left behind.
   std::atomic<bool> is_clogged = false;
   std::mutex mutex;
@@ -46,6 +50,7 @@ Connection::Connection(std::string uri) : state_(std::make_shared<State>(std::mo
   static std::once_flag once;
   std::call_once(once, [] {
     virInitialize();
+    event_loop::install();
     virSetErrorFunc(nullptr, [](void*, virErrorPtr) {});  // by default it prints them
   });
 }
@@ -56,6 +61,8 @@ Connection& Connection::shared(const std::string& uri) {
   const std::lock_guard lock(mutex);
   return connections.try_emplace(uri, uri).first->second;
 }
+
+int Connection::socket() const { return state_->socket; }
 
 void Connection::run(std::string_view doing, const std::string& uuid, Duration timeout,
                      std::function<void(virConnectPtr)> work) {

@@ -42,6 +42,9 @@ class Connection {
     return call(doing, uuid, kTimeout, std::move(work));
   }
 
+  // The descriptor of the last connection that was opened, or -1. It is closed with that.
+  int socket() const;
+
  private:
   struct State;
 

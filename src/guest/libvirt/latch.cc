@@ -9,6 +9,9 @@
 #include <unistd.h>
 
 #include <span>
+#include <thread>
+
+#include "guest/libvirt/obstacles.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -73,8 +76,20 @@ std::string Latch::close(bool was_running, SourceJob* job) const {
 }
 
 void Latch::open(SourceJob* job) const {
+  if (job == nullptr) end_inherited_job();
   if (find_pipe(qemu_)) open_in_doubt(job);
   put_snapshots_back();
+}
+
+// If libvirtd is slow to end it, the next job fails to begin, and the caller tries again.
+void Latch::end_inherited_job() const {
+  if (!Holder::end(uuid_) || !qemu_.is_alive()) return;
+  Connection::shared(uri_).call("ending its job", uuid_, [uuid = uuid_](virConnectPtr to) {
+    const DomainHandle domain = find_domain(to, uuid);
+    const Time deadline = now() + 2s;
+    while (domain && has_lasting_job(virDomainGetName(domain.get())) && now() < deadline)
+      std::this_thread::sleep_for(2ms);
+  });
 }
 
 // libvirtd 9.0 crashes if it hears of the end of a dump while the domain has no job.
@@ -94,6 +109,7 @@ void Latch::open_in_doubt(SourceJob* job) const {
       set_snapshots_aside();
       job = &own.emplace(uri_, uuid_, SourceJob::For::kKeeping);
     }
+    job->outlast_daemon();
     ask(job, kDropPipe);
   }
   const File pipe = find_pipe(qemu_);

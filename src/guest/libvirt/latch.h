@@ -1,6 +1,6 @@
 // Makes QEMU itself refuse to resume a paused guest.
 //
-// A job of libvirt's keeps others from resuming a domain, but ends when this daemon or libvirtd
+// A job of libvirt's keeps others from resuming a domain, but ends when libvirtd
 // does. QEMU refuses to resume while it dumps the guest's memory. So the latch is a dump of one
 // byte, into a full pipe of which QEMU has both ends. That needs no other process and no file, and
 // QEMU goes on answering libvirt. Reading the pipe opens the latch.
@@ -26,7 +26,8 @@ class Latch {
   // security policy. If it throws, the latch may close later, unless open_in_doubt() is called.
   // With a job it uses that job's connection, on which no other domain can hold it up.
   [[nodiscard]] std::string close(bool was_running, SourceJob* job = nullptr) const;
-  // It is safe to repeat. Without the domain's job it begins one, so the domain must have none.
+  // It is safe to repeat. Without the domain's job it begins one, so the domain must have none,
+  // other than that of an earlier daemon's Holder.
   void open(SourceJob* job = nullptr) const;
   void open_in_doubt(SourceJob* job) const;  // also waits for the calls of a close() that threw
 
@@ -38,6 +39,7 @@ class Latch {
   static std::optional<Closed> find(const Process& qemu);
 
  private:
+  void end_inherited_job() const;
   void set_snapshots_aside() const;
   void put_snapshots_back() const;
   std::string ask(SourceJob* job, std::string json, std::shared_ptr<File> passed = nullptr) const;

@@ -1,8 +1,6 @@
 """The source's daemon dies between the handover and the commit. A live change of the domain there
-then succeeds on the paused copy, and never reaches the guest. With `control`, the daemon stays up.
+must not succeed on the paused copy, where the guest never gets it. With `control`, the daemon stays up.
 """
-
-# Open: expected to fail until this defect is fixed.
 
 import subprocess
 import sys

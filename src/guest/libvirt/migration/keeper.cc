@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "guest/libvirt/latch.h"
+
 namespace gangway::guest::libvirt {
 
 constexpr Duration kLookInterval = 1s;
@@ -37,8 +39,10 @@ void Keeper::take_job() {
            virDomainGetJobInfo(domain.get(), &job) == 0 && job.type == VIR_DOMAIN_JOB_NONE;
   };
   try {
-    if (Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept))
-      job_ = std::make_unique<SourceJob>(uri_, uuid_, SourceJob::For::kKeeping);
+    if (!Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept)) return;
+    job_ = std::make_unique<SourceJob>(uri_, uuid_, SourceJob::For::kKeeping);
+    // A copy without a latch may be the guest, which others must be able to resume.
+    if (Latch::find(qemu_)) job_->outlast_daemon();
   } catch (const Error& error) {
     if (std::exchange(has_warned_, true)) return;
     spdlog::warn("{}; others could change its paused copy: uuid={}", error.what(), uuid_);

@@ -9,11 +9,12 @@
 namespace gangway::guest::libvirt {
 
 // Keeps others from changing a held domain, and from resuming one that has no Latch. A move's own
-// job does that, but ends when this daemon or libvirtd restarts. The keeper then begins another
-// job, which does nothing. Any thread may call.
+// job does that, but ends when libvirtd restarts, or when this daemon does and the job has no
+// Holder. The keeper then begins another job, which does nothing. Any thread may call.
 class Keeper {
  public:
-  Keeper(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}
+  Keeper(std::string uri, std::string uuid, Process qemu)
+      : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
 
   // From that time on, it begins a job whenever the domain is paused and has none. It looks once a
   // second, on a thread of its own, since the store may not answer for a long time.
@@ -31,6 +32,7 @@ class Keeper {
 
   const std::string uri_;
   const std::string uuid_;
+  const Process qemu_;
   std::mutex mutex_;  // for the rest
   std::condition_variable_any changed_;
   std::unique_ptr<SourceJob> job_;

@@ -265,7 +265,10 @@ void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_runni
   is_latch_in_doubt_ = true;
   const std::string refusal = latch_.close(was_running, &saved->job());
   is_latch_in_doubt_ = false;
-  if (refusal.empty()) return shield_.raise();
+  if (refusal.empty()) {
+    saved->job().outlast_daemon();
+    return shield_.raise();
+  }
   latch_refusal_ =
       "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;
   latch_refused_until_ = now() + kRefusalStands;
@@ -318,6 +321,9 @@ void Outgoing::confirm(bool undefine) {
   if (last) last->saver().interrupt();
   try {
     if (last && last->saver().has_performed()) return last->job().stop_domain(undefine);
+    // Commands may be waiting for the job, so there must be no moment without one.
+    if (!last && Holder::exists(uuid_))
+      return SourceJob(uri_, uuid_, SourceJob::For::kInheriting).stop_domain(undefine);
   } catch (const Error& error) {
     // libvirtd has restarted.
     spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <libvirt/virterror.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
@@ -143,6 +144,7 @@ SourceJob::SourceJob(const std::string& uri, std::string uuid, For purpose)
       begun_(connection_.call(
           "beginning its migration", uuid_, [uuid = uuid_, purpose](virConnectPtr to) {
             DomainHandle domain = get_domain(to, uuid);
+            if (purpose == For::kInheriting) return Begun{share(domain.release(), virDomainFree)};
             CookieOut cookie;
             char* begun = phase<Begin>("virDomainMigrateBegin3Params")(
                 domain.get(), nullptr, 0, &cookie.data, &cookie.size,
@@ -176,6 +178,13 @@ auto SourceJob::call(std::string_view doing, auto work) {
 std::string SourceJob::with_domain(std::string_view doing,
                                    const std::function<std::string(virDomainPtr)>& work) {
   return call(doing, work);
+}
+
+void SourceJob::outlast_daemon() try {
+  holder_.emplace(uuid_, socket_);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("{}; if this daemon dies, others could change its paused copy: uuid={}",
+               error.what(), uuid_);
 }
 
 bool SourceJob::is_running() {

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "guest/libvirt/connection.h"
+#include "guest/libvirt/migration/holder.h"
 #include "guest/process/process.h"
 
 namespace gangway::guest::libvirt {
@@ -19,7 +20,8 @@ class SourceJob {
  public:
   // libvirt begins no real migration of a domain whose Latch is closed. A job that is only to keep
   // others out, or to stop the domain, can always begin. It has no use for perform().
-  enum class For { kMigrating, kKeeping };
+  // kInheriting begins none. It stands for the job of an earlier daemon's Holder.
+  enum class For { kMigrating, kKeeping, kInheriting };
   SourceJob(const std::string& uri, std::string uuid, For purpose = For::kMigrating);  // Begin
 
   const std::string& xml() const { return begun_.xml; }
@@ -36,6 +38,9 @@ class SourceJob {
   void resume();                                         // only after the end of the job
   void abort();                                          // makes perform() fail
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
+
+  // Gives the job a Holder, for as long as this object lasts. It only warns if it cannot.
+  void outlast_daemon();
 
   // Any other call about the domain, on this job's connection. `work` is as in Connection::call().
   std::string with_domain(std::string_view doing,
@@ -59,6 +64,8 @@ class SourceJob {
   Connection connection_;
   const std::string uuid_;
   const Begun begun_;
+  const int socket_ = connection_.socket();  // of `begun_.domain`
+  std::optional<Holder> holder_;
   std::atomic<bool> has_suspended_ = false;
 };
 

@@ -3,8 +3,6 @@ daemon has looked again. The drain is cancelled. The domain must stay suspended.
 The daemon looks every 50 ms, so it is stopped for that moment. With `control`, it has seen the suspend.
 """
 
-# Open: a suspend that the daemon has not seen when libvirtd fails is undone.
-
 import sys
 import threading
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/run_state.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -51,8 +52,26 @@ void Attempt::start(const Path& directory, uint64_t memory_bytes,
   }).detach();
 }
 
+// If libvirtd has died, a suspend may have been its last deed, and the next one will undo that.
+// QEMU still knows: it calls no stop of its own "paused".
+Attempt::Seen Attempt::look() {
+  try {
+    return events_.look();
+  } catch (const Error&) {
+    std::call_once(asking_qemu_, [this] {
+      if (!was_running_at_begin() || was_seen_suspended_ || job_->may_have_suspended()) return;
+      const pugi::xml_document xml = parse_xml(job_->xml());
+      const std::string state = run_state_without_libvirtd(xml.first_child().child_value("name"));
+      if (state != "paused" || job_->may_have_suspended()) return;
+      was_found_suspended_ = true;
+      spdlog::info("a domain was suspended during its move, just before libvirtd failed");
+    });
+    throw;
+  }
+}
+
 bool Attempt::check() {
-  const Seen seen = events_.look();
+  const Seen seen = look();
   std::unique_lock lock(mutex_);
   if (change_.empty() && is_watched_) change_ = describe_change(seen);
   const std::string change = change_;
@@ -136,13 +155,13 @@ bool Attempt::cancel() {
   const bool was_suspended = was_seen_suspended_ && !stopped_early_;
   std::optional<Seen> before;
   try {
-    if (at_begin_.state == VIR_DOMAIN_RUNNING) before = events_.look();
+    if (at_begin_.state == VIR_DOMAIN_RUNNING) before = look();
   } catch (const Error& error) {
     spdlog::warn("cancelling a domain's migration: {}", error.what());
   }
   end_job();
   has_ended_ = true;
-  if (!before) return owes_a_suspend_ = stays_paused_ = was_suspended;
+  if (!before) return owes_a_suspend_ = stays_paused_ = was_suspended || was_found_suspended_;
   if (before->state.state != VIR_DOMAIN_PAUSED) return false;
   stays_paused_ = was_suspended;
   try {

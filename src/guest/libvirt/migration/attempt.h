@@ -41,6 +41,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
  private:
   using Seen = QemuEvents::Seen;
 
+  Seen look();
   std::string describe_change(const Seen& seen);
   bool is_paused_by_others(const Seen& seen) const;
   bool stays_stopped(const Seen& seen) const;
@@ -57,6 +58,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::atomic<bool> stopped_early_ = false;
   std::atomic<bool> is_watched_ = true;
   std::atomic<bool> was_seen_suspended_ = false;  // when QEMU had no cause to stop it
+  std::once_flag asking_qemu_;
+  std::atomic<bool> was_found_suspended_ = false;  // by that
   std::atomic<bool> owes_a_suspend_ = false;
 
   std::mutex ending_;  // for the next two

@@ -207,6 +207,7 @@ void SourceJob::abort() {
 
 void SourceJob::suspend() {
   if (is_running()) has_suspended_ = true;
+  may_have_suspended_ = true;
   call("pausing it", [](virDomainPtr domain) { check(virDomainSuspend(domain)); });
 }
 

@@ -38,6 +38,7 @@ class SourceJob {
   void resume();                                         // only after the end of the job
   void abort();                                          // makes perform() fail
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
+  bool may_have_suspended() const { return may_have_suspended_; }
 
   // Gives the job a Holder, for as long as this object lasts. It only warns if it cannot.
   void outlast_daemon();
@@ -67,6 +68,7 @@ class SourceJob {
   const int socket_ = connection_.socket();  // of `begun_.domain`
   std::optional<Holder> holder_;
   std::atomic<bool> has_suspended_ = false;
+  std::atomic<bool> may_have_suspended_ = false;
 };
 
 // The job of a domain that is arriving. Until finish() has returned, libvirt destroys the domain if

@@ -1,0 +1,44 @@
+"""A user suspends a domain in the last rounds of its move, and libvirtd dies and is back before
+the source's daemon has looked again. The drain is cancelled.
+The domain must stay suspended. The daemon is stopped for that time.
+With `control`, it has seen the suspend.
+"""
+
+# Open: the new libvirtd has resumed it, and nothing is left that tells of the suspend.
+
+import sys
+import threading
+
+from harness import wait_for
+from last_rounds import Guest, in_last_rounds
+from small import A, patient, run, soon
+from virt import Hosts
+
+
+def case(lab, fleet):
+    patient(lab, fleet)
+    guest = Guest(fleet, "web")
+    with in_last_rounds(lab, guest) as (drain, _):
+        if "control" not in sys.argv:
+            lab.command("strike", "pause", A)
+        guest.domain.suspend()
+        if "control" in sys.argv:
+            wait_for(lambda: "suspended during its move" in fleet.log(A))
+        lab.command("strike", "kill-libvirtd", A)
+        lab.command("undo", "kill-libvirtd")
+        wait_for(lambda: Hosts(lab).copies("web")[A].state == "running" or "control" in sys.argv)
+        if "control" not in sys.argv:
+            lab.command("undo", "pause", A)
+        cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+        cancelling.start()
+        wait_for(lambda: "cancelling a domain's migration" in fleet.log(A))
+    cancelling.join()
+    drain.wait(120)
+    fleet._connections.pop(A, None)
+    wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
+    soon(lambda: lab.vms()["web"]["state"] == "suspended", 10)
+    states = guest.states()
+    return "running" in states.values(), f"its copies are {states}"
+
+
+run(case)

@@ -3,6 +3,7 @@
 import os
 import tomllib
 
+import libvirt
 from gangway_lab import tables
 from harness import wait_for
 from virt import Hosts, cluster
@@ -68,6 +69,14 @@ class Fleet(Hosts):
         uuid = self.domain(host, name).UUIDString()
         state = (tpms / uuid / "tpm2/tpm2-00.permall").read_bytes()
         return state[state.index(b"swtpm-localca") :][:300]
+
+    def end_holder(self, host, name):
+        """Ends the job that a dead daemon has left on its spare copy, so that only the latch stays."""
+        domain = libvirt.open(self.uris[host]).lookupByName(name)
+        folder = self.lab.layout.host(host).libvirt_run / "libvirt/gangway"
+        with open(folder / f"{domain.UUIDString()}.holder", "r+b", buffering=0) as fifo:
+            fifo.write(b"\n")
+        wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
 
     def cut_power(self, host, fault="power-loss"):
         self.lab.command("strike", fault, host)

@@ -136,6 +136,8 @@ def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):
     lab.command("strike", "pause", "store-quorum")
     for fault in ("kill-libvirtd", "kill"):
         lab.command("strike", fault, SOURCE)
+        if fault == "kill":
+            fleet.end_holder(SOURCE, "web")
         wait_for(lambda: not job())
         lab.command("undo", fault, SOURCE)
         wait_for(job)  # while it lasts, libvirt refuses `virsh resume`

@@ -42,14 +42,6 @@ def holders(lab):
     return {pid for pid in everything if "gangway-holder" in processes.arguments(pid)}
 
 
-def end_holder(lab, fleet, name):
-    """For a source whose daemon is down. Only the latch is left, as after a restart of libvirtd."""
-    domain = fleet.domain(SOURCE, name)
-    folder = lab.layout.host(SOURCE).libvirt_run / "libvirt/gangway"
-    (folder / f"{domain.UUIDString()}.holder").write_text("\n")
-    wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
-
-
 def empty_run_dir(lab, host):
     for entry in lab.layout.host(host).run_dir.iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
@@ -113,7 +105,7 @@ def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
         lab.command("strike", "kill", mirror)  # so the move cannot commit
     before = resumes_on(lab, "web", SOURCE)
     lab.command("strike", "kill", SOURCE)
-    end_holder(lab, fleet, "web")
+    fleet.end_holder(SOURCE, "web")
     assert try_to_resume(fleet, SOURCE, "web")
     lab.command("strike", "kill-libvirtd", SOURCE)
     lab.command("undo", "kill-libvirtd", SOURCE)

@@ -19,7 +19,6 @@ from harness import needs_root, wait_for
 from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
 from test_held_copies import (
     RUNNING,
-    end_holder,
     kill_daemon_after_finish,
     resumes_on,
     root_arrived,
@@ -127,7 +126,7 @@ def test_a_snapshot_of_the_sources_copy_does_not_keep_it_paused(lab):
         before = resumes_on(lab, "db", SOURCE)
         lab.command("strike", "kill", SOURCE)
         processes.kill([qemu])
-    end_holder(lab, fleet, "db")
+    fleet.end_holder(SOURCE, "db")
     domain = fleet.domain(SOURCE, "db")
     for name in ("first", "second"):
         xml = f"<domainsnapshot><name>{name}</name></domainsnapshot>"
@@ -207,7 +206,7 @@ def test_the_documented_command_releases_a_copy_without_gangway(lab):
     with root_arrived(lab, "web") as (_, qemu, _):
         lab.command("strike", "kill", SOURCE)
         processes.kill([qemu])
-    end_holder(lab, fleet, "web")
+    fleet.end_holder(SOURCE, "web")
     assert "dump" in try_to_resume(fleet, SOURCE, "web")
     lab.command("strike", "kill-libvirtd", SOURCE)
     manual = (Path(__file__).parents[2] / "docs/libvirt.md").read_text()

@@ -24,7 +24,8 @@ class Hedge {
     const size_t first = preferred_;
     for (size_t tries = 0; !race->over() && now() < deadline; ++tries) {
       if (tries > 0 && tries % servers_ == 0) {
-        if (tries > servers_) slow *= 2;  // all are in trouble, and more requests would add to it
+        // All are in trouble, and more requests would add to it.
+        if (tries > servers_) slow = std::min(2 * slow, timeout);
         co_await race->news.until([&] { return race->over(); },
                                   std::min(deadline, now() + kRetryDelay));
         if (race->over()) break;

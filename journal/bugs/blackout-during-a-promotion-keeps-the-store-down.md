@@ -1,7 +1,14 @@
 # A blackout while a learner asks for its vote can keep the store down
-Cause: store. State: open.
+Cause: store. State: fixed.
 
-**How it showed.** All three control hosts lost power just after a learner had noted that it may have a vote. It had synced a write that neither voter had. The supervisors never start the two voters together, until `--abandon` names the learner. Nothing is lost.
-**What caused it.** The learner's log is the longest, and counts as a voter's. But it can elect nobody.
-**What was tried.** Nothing was built. To leave that log out would lose a write if the promotion had succeeded and one other disk was rolled back. To note the vote only afterwards has the same risk. Finding the promotion in the learner's own log would narrow the window further, but not close it: it may be there, and not be committed.
-**The test.** `tests/defects/store/blackout_during_a_promotion_keeps_the_store_down.py`
+**How it showed.** All three control hosts lost power just after a learner had noted that it may have a vote. It had synced a write that neither voter had. The supervisors never started the two voters together, until `--abandon` named the learner. Nothing was lost.
+`--abandon` of a voter did not help either, if the promotion was waiting for that voter.
+**What caused it.** The learner's log was the longest, and counted as a voter's. But it could elect nobody. To leave that log out always would lose a write if the promotion had succeeded and one other disk was rolled back.
+**The fix.** The log itself tells, in `etcd/supervisor/wal.cc`:
+
+- If it shows its member as a learner, by an entry or by its snapshot, and has no promotion after that, it is left out. A leader counts a member only for entries that follow the promotion, so no write has relied on it.
+- If the most advanced log has a promotion that is not marked as committed, its supervisor marks it before the start. The member can then be elected in the ordinary way. No other log could have won,
+  and etcd answers no client before a majority has those entries.
+
+It costs no time. The supervisor now knows two more of etcd 3.4's private formats. A learner that has written over 64 MB of log since its last snapshot may not be recognised, and then counts as a voter, as before.
+**The test.** `tests/integration/etcd/promotion_test.cc`, `tests/defects/store/blackout_during_a_promotion_keeps_the_store_down.py`

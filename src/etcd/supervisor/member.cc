@@ -191,13 +191,15 @@ void Member::wait_for_sealer() {
   wait_for_end(std::exchange(sealer_, 0));
 }
 
-void Member::start_from_log(bool alone) {
+void Member::start_from_log(proto::StartMember::How how) {
   // Without a log, etcd would make a new one and use its old identity.
   if (!std::filesystem::exists(files_.etcd() / "member" / "wal")) {
     files_.forget_current();
     throw Error(Error::kNotFound, "the log in {} has gone", files_.path().string());
   }
   check_installed_etcd();  // it may have been upgraded, and must write no log that cannot be read
+  if (how == proto::StartMember::PROMOTING) commit_promotion(files_.etcd());
+  const bool alone = how == proto::StartMember::ALONE;
   if (alone) commit_whole_log(files_.etcd());
   start(settings_.members, alone ? "--force-new-cluster" : "--initial-cluster-state=existing");
 }

@@ -24,7 +24,7 @@ class Member {
   explicit Member(const SupervisorSettings& settings);
   ~Member() { stop(); }
 
-  void start_from_log(bool alone = false);  // see proto::StartMember
+  void start_from_log(proto::StartMember::How how = proto::StartMember::FROM_LOG);
   // Each sets the log aside first. `cluster` is every member that the store has at that moment.
   void start_bootstrap();
   void start_empty(const Members& cluster, std::optional<uint64_t> learner);

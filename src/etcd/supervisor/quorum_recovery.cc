@@ -106,9 +106,9 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
     const auto halted =
         co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
     state_ids[name] = halted.state_id();
-    logs[name] = {halted.last_term(),    halted.last_index(),  halted.damaged(),
-                  halted.has_no_vote(),  halted.has_records(), halted.keeps_dying(),
-                  halted.latest_record()};
+    logs[name] = {halted.last_term(),     halted.last_index(),        halted.damaged(),
+                  halted.has_no_vote(),   halted.has_records(),       halted.keeps_dying(),
+                  halted.latest_record(), halted.has_open_promotion()};
     if (!abandoned_.contains(name)) histories[name] = halted.seen();
   }
   // The logs may be compared only if there was one moment at which all were halted.

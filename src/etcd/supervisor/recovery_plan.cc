@@ -56,7 +56,7 @@ Logs of_voters(size_t members, Logs logs) {
         logs, {}, [](const auto& log) { return std::pair(log.second.has_no_vote, log.second); });
     if (longest->second.has_history()) logs.erase(longest);
   }
-  for (auto& [name, log] : logs) log.has_no_vote = false;
+  for (auto& [name, log] : logs) log.has_no_vote = log.has_open_promotion = false;
   return logs;
 }
 
@@ -80,6 +80,14 @@ Logs without_the_dying(Logs logs, const std::set<std::string>& abandoned) {
                 name);
   }
   return logs;
+}
+
+// For a member with the best log. etcd counts a new voter only once it has applied the promotion,
+// and a blackout can make it forget that this was committed. It then waits for voters that are not
+// started, or is itself the learner. No other log can win an election, so its entries would be
+// committed anyway, and etcd answers no client until a majority has them.
+proto::StartMember::How how_to_lead(const LogEnd& log) {
+  return log.has_open_promotion ? proto::StartMember::PROMOTING : proto::StartMember::FROM_LOG;
 }
 
 }  // namespace
@@ -143,7 +151,7 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
   std::vector<std::string> laggards;
   for (const auto& [name, log] : logs) {
     const bool is_needed = with_logs < majority || round >= (log.damaged ? kRoundsOfPatience : 1);
-    if (log == best) plan[name] = proto::StartMember::FROM_LOG;
+    if (log == best) plan[name] = how_to_lead(halted.at(name));
     if (log < best && (can_start(log) || is_needed)) laggards.push_back(name);
   }
   std::ranges::sort(laggards, std::greater(), [&](auto& name) { return logs.at(name); });

@@ -55,7 +55,7 @@ void make_private_directory(const Path& path) {
 
 LogEnd StoreDirectory::log_end() const {
   LogEnd end = read_log_end(etcd());
-  end.has_no_vote = has_no_vote();
+  end.has_no_vote |= is_noted_as_learner();
   end.has_records = !end.has_history() && has_records(etcd());
   if (end.is_restored()) end.latest_record = latest_record_of(etcd());
   // What was set aside may be all that is left of a store, so no new one may be founded over it.
@@ -114,9 +114,14 @@ void StoreDirectory::note_caught_up() {
   fs::remove_all(path_ / "discarded");
 }
 
+// The note is gone as soon as the member asks for its vote. Its log tells whether it got one.
+bool StoreDirectory::has_no_vote() const {
+  return is_noted_as_learner() || read_log_end(etcd()).has_no_vote;
+}
+
 // An empty etcd takes whichever seat has its address. If it starts so late that it has lost its
 // turn, that is a voter's.
-bool StoreDirectory::has_no_vote() const {
+bool StoreDirectory::is_noted_as_learner() const {
   if (!fs::exists(etcd() / "learner")) return false;
   const std::string noted = read_file(etcd() / "learner");  // empty, from an earlier release
   const uint64_t taken = read_member_id(etcd());

@@ -36,7 +36,7 @@ class StoreDirectory {
   // To be called once the member is up to date. It removes the log that was set aside.
   void note_caught_up();
 
-  // Whether the store is known to have this member only as a learner. Only while etcd is stopped.
+  // Whether this member's log is known to have been only a learner's. Only while etcd is stopped.
   bool has_no_vote() const;
   void note_learner(uint64_t id);
   void forget_learner();
@@ -60,6 +60,7 @@ class StoreDirectory {
   Seal break_seal();
 
  private:
+  bool is_noted_as_learner() const;
   std::string stamp() const;
   bool was_rolled_back() const;
 

@@ -257,6 +257,7 @@ class Supervisor {
     halted.set_has_records(log.has_records);
     halted.set_keeps_dying(log.keeps_dying);
     halted.set_latest_record(log.latest_record);
+    halted.set_has_open_promotion(log.has_open_promotion);
     *halted.mutable_seen() = files_.seen_history();
     if (log.damaged)
       spdlog::error("this member's log or database is damaged, so its disk counts as lost");
@@ -279,7 +280,7 @@ class Supervisor {
         co_await sleep(kBusyTick);
       }
     } else {
-      member_.start_from_log(/*alone=*/order.how() == proto::StartMember::ALONE);
+      member_.start_from_log(order.how());
     }
     co_return proto::Done();
   }

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <boost/crc.hpp>
+#include <map>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -16,6 +18,8 @@ namespace {
 constexpr std::string_view kTestedRelease = "3.4";
 
 enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kCrc = 4, kSnapshot = 5 };
+constexpr uint64_t kMemberChange = 1;  // a type of entry
+enum ChangeType { kAddVoter = 0, kAddLearner = 3 };
 constexpr size_t kSectorSize = 512;
 constexpr size_t kMaxRecordSize = 10 << 20;  // etcd takes no request over 1.5 MiB
 constexpr size_t kMaxRecordHeader = 13;      // its type, its checksum, and the length of its data
@@ -38,6 +42,17 @@ bool lacks_a_sector(std::string_view bytes, uint64_t offset, size_t within) {
     at += part.size();
   }
   return false;
+}
+
+// Whether that snapshot can be read, and has the member as a learner.
+bool lists_as_learner(const Path& etcd_data, const LogEnd& snapshot, uint64_t member) {
+  const Path path = etcd_data / "member" / "snap" /
+                    fmt::format("{:016x}-{:016x}.snap", snapshot.term, snapshot.index);
+  proto::SnapFile file;
+  proto::SnapContent content;
+  return std::filesystem::exists(path) && file.ParseFromString(read_file(path)) &&
+         file.crc() == extend_crc(0, file.data()) && content.ParseFromString(file.data()) &&
+         std::ranges::count(content.metadata().members().learners(), member) > 0;
 }
 
 class LogReader {
@@ -83,11 +98,31 @@ class LogReader {
 
   uint64_t member() const { return member_; }
 
+  // Whether the log shows its own member as a learner, and no promotion after that. A leader counts
+  // a member only for the entries that follow its promotion, so no write has relied on this log.
+  bool is_of_a_learner(const Path& etcd_data) const {
+    for (const auto& [index, change] : additions_ | std::views::reverse) {
+      if (change.member() != member_) continue;
+      if (change.type() == kAddVoter) return false;
+      if (index > snapshot_.index) return true;
+    }
+    return first_index_ <= snapshot_.index + 1 && lists_as_learner(etcd_data, snapshot_, member_);
+  }
+
+  // Returns the index of the last entry that adds a voter and is not marked as committed, or 0.
+  uint64_t open_promotion() const {
+    for (const auto& [index, change] : additions_ | std::views::reverse) {
+      if (change.type() == kAddVoter && index > state_.commit() && index <= end().index)
+        return index;
+    }
+    return 0;
+  }
+
   // `file` is the segment that was read last. A torn write at its end is cut off.
-  void append_commit(const File& file) const {
+  void append_commit(const File& file, uint64_t index) const {
     proto::WalState state = state_;
-    if (state.commit() >= end().index) return;
-    state.set_commit(end().index);
+    if (state.commit() >= index) return;
+    state.set_commit(index);
     state.set_term(std::max(state.term(), end().term));
     proto::WalRecord record;
     record.set_type(kState);
@@ -109,10 +144,22 @@ class LogReader {
     return crc_ == record.crc();
   }
 
+  // An entry replaces any at or after its index.
+  void take_entry(const proto::WalEntry& entry) {
+    last_entry_ = {entry.term(), entry.index()};
+    if (first_index_ == 0) first_index_ = entry.index();
+    additions_.erase(additions_.lower_bound(entry.index()), additions_.end());
+    proto::WalMemberChange change;
+    if (entry.type() == kMemberChange && change.ParseFromString(entry.data()) &&
+        (change.type() == kAddVoter || change.type() == kAddLearner)) {
+      additions_[entry.index()] = change;
+    }
+  }
+
   // Returns whether the record was understood.
   bool take(const proto::WalRecord& record) {
     if (proto::WalEntry entry; record.type() == kEntry && entry.ParseFromString(record.data())) {
-      last_entry_ = {entry.term(), entry.index()};  // it replaces any at or after its index
+      take_entry(entry);
       return true;
     }
     if (proto::WalState state; record.type() == kState && state.ParseFromString(record.data())) {
@@ -130,6 +177,8 @@ class LogReader {
 
   uint32_t crc_ = 0;
   uint64_t member_ = 0;
+  uint64_t first_index_ = 0;                              // of the entries that were read
+  std::map<uint64_t, proto::WalMemberChange> additions_;  // by index
   LogEnd last_entry_;
   LogEnd snapshot_;
   proto::WalState state_;
@@ -164,6 +213,15 @@ bool read_segments(const std::set<Path>& segments, LogReader& reader) {
   return true;
 }
 
+void commit_up_to(const Path& etcd_data, uint64_t (*index_of)(const LogReader&)) {
+  const std::set<Path> segments = last_segments(etcd_data);
+  LogReader reader;
+  if (segments.empty() || !read_segments(segments, reader)) {
+    throw Error(Error::kCorrupt, "the log in {} is missing or damaged", etcd_data.string());
+  }
+  reader.append_commit(File::open(*segments.rbegin(), O_WRONLY), index_of(reader));
+}
+
 }  // namespace
 
 void check_etcd_version(std::string_view printed) {
@@ -176,7 +234,11 @@ void check_etcd_version(std::string_view printed) {
 
 LogEnd read_log_end(const Path& etcd_data) {
   LogReader reader;
-  return read_segments(last_segments(etcd_data), reader) ? reader.end() : LogEnd{.damaged = true};
+  if (!read_segments(last_segments(etcd_data), reader)) return {.damaged = true};
+  LogEnd end = reader.end();
+  end.has_no_vote = reader.is_of_a_learner(etcd_data);
+  end.has_open_promotion = reader.open_promotion() != 0;
+  return end;
 }
 
 uint64_t read_member_id(const Path& etcd_data) {
@@ -186,12 +248,11 @@ uint64_t read_member_id(const Path& etcd_data) {
 }
 
 void commit_whole_log(const Path& etcd_data) {
-  const std::set<Path> segments = last_segments(etcd_data);
-  LogReader reader;
-  if (segments.empty() || !read_segments(segments, reader)) {
-    throw Error(Error::kCorrupt, "the log in {} is missing or damaged", etcd_data.string());
-  }
-  reader.append_commit(File::open(*segments.rbegin(), O_WRONLY));
+  commit_up_to(etcd_data, [](const LogReader& log) { return log.end().index; });
+}
+
+void commit_promotion(const Path& etcd_data) {
+  commit_up_to(etcd_data, [](const LogReader& log) { return log.open_promotion(); });
 }
 
 }  // namespace gangway::etcd

@@ -12,11 +12,12 @@ struct LogEnd {
   uint64_t term = 0;
   uint64_t index = 0;
   bool damaged = false;  // there is a log, but its end cannot be known; the others are 0
-  // See proto::HaltedMember. Only Member::log_end() sets these.
+  // See proto::HaltedMember. read_log_end() sets the first and the last, as far as the log tells.
   bool has_no_vote = false;
   bool has_records = false;
   bool keeps_dying = false;
   uint32_t latest_record = 0;
+  bool has_open_promotion = false;
 
   auto operator<=>(const LogEnd&) const = default;
   // Founding a store writes entries of term 1, and the first leader has term 2.
@@ -41,5 +42,8 @@ uint64_t read_member_id(const Path& etcd_data);
 // Marks every entry in the log of a stopped etcd as committed. `etcd --force-new-cluster` drops the
 // others, though the last of them may have been acknowledged. Blocks.
 void commit_whole_log(const Path& etcd_data);
+
+// Marks only the entries up to the open promotion, if there is one. Blocks.
+void commit_promotion(const Path& etcd_data);
 
 }  // namespace gangway::etcd

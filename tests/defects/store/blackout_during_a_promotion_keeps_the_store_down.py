@@ -4,7 +4,6 @@ It has noted that it may have a vote, and has synced a write which the two other
 With the argument `control`, it has not asked yet.
 """
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: none
 
 import os

@@ -77,6 +77,14 @@ TEST(Revival, AMemberThatIsRejoiningIsNeitherTheBestLogNorALostDisk) {
             (Plan{{"a", proto::StartMember::ALONE}}));
 }
 
+TEST(Revival, OnlyTheBestLogHasItsPromotionCommitted) {
+  const Logs logs{{"a", {.term = 2, .index = 9, .has_open_promotion = true}},
+                  {"b", {}},
+                  {"c", {.term = 2, .index = 10, .has_open_promotion = true}}};
+  EXPECT_EQ(plan_recovery(3, logs, {}, 0),
+            (Plan{{"a", proto::StartMember::FROM_LOG}, {"c", proto::StartMember::PROMOTING}}));
+}
+
 TEST(Revival, OfFiveOneMayBeRejoiningBesideOneThatHasLostItsTurn) {
   const Logs logs{{"a", {2, 9}},
                   {"b", {2, 8}},

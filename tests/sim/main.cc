@@ -96,6 +96,9 @@ constexpr std::array kDeadDiskPaths = {"an image was given up"};
 // The same for fifty seeds of --standstills.
 constexpr std::array kStandstillPaths = {"a guest was listed as paused"};
 
+// The same for twenty seeds of --throttles.
+constexpr std::array kThrottlePaths = {"a throttled guest stayed"};
+
 // The same for two hundred seeds of --steering.
 constexpr std::array kSteeringPaths = {"a drain with no fault was cancelled",
                                        "a drain with no fault was paused",
@@ -223,6 +226,8 @@ int main(int argc, char** argv) {
                "With --domains or --standstills: records are unreadable for a while");
   bool steering = false;
   app.add_flag("--steering", steering, "No faults, but pauses, cancellations and slow links");
+  bool throttles = false;
+  app.add_flag("--throttles", throttles, "The move of a throttled guest ends, and the guest stays");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
@@ -232,6 +237,9 @@ int main(int argc, char** argv) {
   namespace sim = gangway::sim;
   if (steering)
     return sim::run_seeds({sim::run_steering_workload, sim::kSteeringPaths, 200}, first, count,
+                          jobs);
+  if (throttles)
+    return sim::run_seeds({sim::run_throttle_workload, sim::kThrottlePaths, 20}, first, count,
                           jobs);
   if (dead_disk)
     return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,

@@ -11,6 +11,7 @@
 #include "sim/faults.h"
 #include "sim/slow_hosts.h"
 #include "sim/stalls.h"
+#include "sim/throttles.h"
 #include "sim/unreadable.h"
 
 namespace gangway::sim {
@@ -262,6 +263,16 @@ void run_steering_workload(uint64_t seed) {
           "promise 5: pages were pulled again, with no fault");
   require(!world().seen.contains("pages were lost in flight"),
           "promise 5: pages were lost in flight, with no fault");
+  await_calm();
+}
+
+void run_throttle_workload(uint64_t seed) {
+  world().random.seed(seed);
+  const uint64_t cap = (2 + world().below(2)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  build_cluster(cap);
+  cancel_a_throttled_move(cap);
   await_calm();
 }
 

@@ -15,6 +15,9 @@ void run_stall_workload(uint64_t seed);
 // sources on slow links. No page may be lost in flight, or cross again.
 void run_steering_workload(uint64_t seed);
 
+// The same for a throttled guest whose move ends: see throttles.h.
+void run_throttle_workload(uint64_t seed);
+
 // The same for one pair of faults, which chance alone seldom draws: in a pause, the destination's
 // disk hangs or dies for good, and its mirror loses power before it has synced.
 void run_dead_disk_workload(uint64_t seed);

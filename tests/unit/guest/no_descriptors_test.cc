@@ -13,6 +13,7 @@ class NoDescriptors : public testing::Test {
   NoDescriptors() {
     replace_unsynced_file(folder_ / "owners", "a file");
     getrlimit(RLIMIT_NOFILE, &limit_);
+    system_error("");  // a sanitizer needs a pipe when it first sees a type of object
   }
   ~NoDescriptors() override { std::filesystem::remove_all(folder_); }
 

@@ -13,12 +13,13 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | a data file that is another file, or is not allowed | `DestinationDisks` | it has the needs of a disk |
 | a copy with other content | `SourceDisks::check_copies` | the need `content` compares a sample |
 | a block job, a transient disk, a device that blocks migration | libvirt's Begin | calls Begin, unless the domain has a job |
+| a `before_move` hook that is missing or not executable | `MoveHooks::before_move` | looks for the program |
 | an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |
 
-These are not foretold:
+These are not foretold. `tests/defects/answers/dry_run_misses_*.py` show the first, the second and the last.
 
-- **The veto of `before_move`.** The hook may act, and a dry run must not. This is the only one that a drain refuses at once.
+- **The veto of `before_move`.** The hook may act, and a dry run must not. An existing hook would ignore a variable that told it not to, and a second, harmless hook would not bind the first. This is the only one that a drain refuses at once.
 - **Copies that differ only outside the sample.** Each host of the cluster would have to read each image in full. The move compares all of it, and the drain tries other hosts.
 - **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks. `gangway doctor --trial` tries a plain domain.
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
-- Needs of this kind that do not fit into a domain's record, from about 25 disks on.
+- Needs of this kind that do not fit into a domain's record, from about 25 disks with long paths on.

@@ -1,7 +1,6 @@
 #include "agent/examination.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 #include <linux/capability.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
@@ -12,6 +11,7 @@
 #include <fstream>
 
 #include "agent/agent.h"
+#include "agent/domains/move_hooks.h"
 #include "agent/unmanaged_libvirt.h"
 #include "guest/memory.h"
 #include "guest/tracking/sweep.h"
@@ -64,14 +64,6 @@ bool is_ptrace_disabled() {
   int scope = 0;
   std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> scope;
   return scope == kNoAttach;
-}
-
-bool can_run(const std::string& program) {
-  if (Path(program).has_parent_path()) return ::access(program.c_str(), X_OK) == 0;
-  const char* path = std::getenv("PATH");
-  const std::vector<std::string> folders = absl::StrSplit(path != nullptr ? path : "", ':');
-  return std::ranges::any_of(folders,
-                             [&](auto& folder) { return can_run(folder + "/" + program); });
 }
 
 class Examination {

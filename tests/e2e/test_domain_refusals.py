@@ -112,6 +112,19 @@ def test_what_a_destination_or_libvirt_would_refuse_is_foretold(lab):
     assert {each["guest"] for each in drain["refusals"]} == set(expected)
 
 
+def test_a_hook_that_cannot_be_run_is_foretold_and_none_is_run(lab):
+    fleet, hook = Fleet(lab), lab.folder / "may-move"
+    hook.write_text(f"#!/bin/sh\ntouch {lab.folder}/ran\n")
+    fleet.configure([SOURCE], "hooks", before_move=[str(hook)])
+    fleet.start(SOURCE, "web")
+    fleet.wait_until_listed({"web": SOURCE})
+    assert "cannot be run" in refusals_of_dry_run(fleet)["web"]
+    assert "web" in lab.gangway("doctor", "r01", "--max-pause", "60s", status=3).stdout
+    hook.chmod(0o755)
+    fleet.drain("r01", "--dry-run")
+    assert not (lab.folder / "ran").exists()
+
+
 def master_of(pid, terminal):
     """A copy of QEMU's own descriptor, which does not block."""
     index = f"tty-index:\t{os.path.basename(terminal)}\n"

@@ -1,6 +1,8 @@
 #include "agent/domains/move_hooks.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/command.h"
 #include "base/lists.h"
@@ -35,6 +37,14 @@ void remove_note(const Path& note) {
 }
 
 }  // namespace
+
+bool can_run(const std::string& program) {
+  if (Path(program).has_parent_path()) return ::access(program.c_str(), X_OK) == 0;
+  const char* path = std::getenv("PATH");
+  const std::vector<std::string> folders = absl::StrSplit(path != nullptr ? path : "", ':');
+  return std::ranges::any_of(folders,
+                             [&](auto& folder) { return can_run(folder + "/" + program); });
+}
 
 MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
                      ledger::FencedLedgerClient& ledger)
@@ -85,6 +95,11 @@ Task<std::string> MoveHooks::before_move(proto::MoveOrder order, proto::LibvirtD
   });
   if (result.status == 0) co_return "";
   co_return "its host's before_move hook refused: " + printable(result.output);
+}
+
+std::string MoveHooks::foresee_veto() const {
+  if (settings_.before_move.empty() || can_run(settings_.before_move[0])) return "";
+  return fmt::format("its host's before_move hook {} cannot be run", settings_.before_move[0]);
 }
 
 void MoveHooks::note_ended(uint64_t move) {

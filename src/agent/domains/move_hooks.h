@@ -15,6 +15,8 @@ struct HookSettings {
   Duration timeout = 20s;
 };
 
+bool can_run(const std::string& program);  // as a hook; it blocks
+
 // Runs a site's own commands around each attempt to move a domain away from this host. The guest
 // runs meanwhile, so no hook can harm it. It lives as long as the loop runs. Loop only.
 //
@@ -29,6 +31,8 @@ class MoveHooks {
   void start();  // takes over the attempts of earlier daemons
   // For a move that the ledger has as open. Returns why it is vetoed, or an empty text.
   Task<std::string> before_move(proto::MoveOrder order, proto::LibvirtDomain domain);
+  // As much of that as is known without running the hook, which may act. It blocks, on any thread.
+  std::string foresee_veto() const;
   void note_ended(uint64_t move);  // this host's end of it; it does nothing for any other move
 
   std::vector<std::string> pending() const;  // the guests whose second hook has yet to end

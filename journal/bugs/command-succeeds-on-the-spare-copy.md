@@ -5,6 +5,7 @@ Cause: arrival. State: partly fixed.
 **What caused it.** Only a job keeps commands out, and that ends with the daemon's connection or with libvirtd.
 **The fix.** libvirt ends a job when its connection's socket closes. So from the moment at which [the latch](held-copy-is-resumed-while-its-daemon-is-down.md) closes, a shell has that socket open too (`guest/libvirt/migration/holder.h`).
 The command then waits for the job, and fails after 30 s or when the copy ends. The next daemon ends the copy in that same job, since a waiting command would get through between two jobs.
+A first version outlived QEMU, and for ever if `run_dir` was emptied too. The holder now ends with QEMU (`test_a_spare_copy_that_ends_while_no_daemon_knows_it_leaves_no_job`).
 It costs the start of one process in each pause, and `KillMode=process` in the unit, so a hook that is running outlives the daemon too.
 **What is left.** No job outlasts libvirtd, except those of a post-copy migration and of a backup, which lets changes through. After its restart a command can succeed until the daemon begins another job, within a second if it runs.
 A holder that began jobs itself would still lose the race with a command that waits at libvirtd's socket. A changed definition is kept, with an event.

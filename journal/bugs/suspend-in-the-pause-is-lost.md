@@ -8,5 +8,9 @@ It fails only for a guest that is asleep or gone. QEMU cannot be saved unless it
 That count is no proof: a balloon's or a clock's event, which QEMU may delay by a second, and a first use of the monitor write the file too. To act on it would leave a guest paused that nobody suspended, which is worse.
 `fanotify` was then tried, from outside the daemon. It names the thread that writes, and gives each version of the file. An event is written by the domain's own thread, and a first use of the monitor changes the file.
 In twelve moves under libvirt 9.0 and 11.3, an `rpc-libvirtd` thread wrote it unchanged twice after the stop without the command, and three times with it. So the command can be seen, but only by that count: Gangway's own calls use the same threads, at the same time.
-Left to build: that watch in the daemon, with a check of the count under each libvirt before it is trusted, and a message that suspends the guest at its destination, for a command after the root. A suspension before the pause [is kept](suspended-domain-is-resumed.md).
+libvirtd's own log was tried next, from outside the daemon: `virt-admin` set the filter `1:conf.virdomainjob` and a second output. In three moves under libvirt 9.0 it named each suspend, with its domain and after the check of rights, and needed no count of writes.
+It is not used. It changes the site's logging in each move, and a daemon that dies leaves that so. A file then grows without a bound (12 KB in each of those runs), and a pipe would hang libvirtd while the daemon is stalled.
+**Why seeing it is not enough.** In the move without the command, the job lasted 0.5 s. In another, about 0.3 s of it came after the guest had resumed at its destination. A command in that part reports success while the guest runs and writes elsewhere, whatever Gangway does afterwards.
+Keeping libvirt's ordinary job busy would make the command wait, but Perform and the end of the copy each need that job, and a waiting command may get it first. Only libvirt can close this, by refusing a suspend of a domain that a migration has paused.
+`virsh migrate` has the same window. A suspension before the pause [is kept](suspended-domain-is-resumed.md).
 **The test.** `tests/defects/meanwhile/suspend_in_the_pause_is_lost.py`

@@ -168,6 +168,22 @@ def test_a_command_that_waits_for_the_spare_copy_fails_though_the_daemon_restart
     wait_for(lambda: not holders(lab))
 
 
+def test_a_spare_copy_that_ends_while_no_daemon_knows_it_leaves_no_job(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    (spare,) = qemu_processes(lab, "web")
+    with drain_held(lab, "web", "resumed") as (drain, _, destination):
+        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    lab.command("strike", "kill", SOURCE)
+    processes.kill([spare])
+    empty_run_dir(lab, SOURCE)
+    lab.command("undo", "kill")
+    wait_for(lambda: not holders(lab))
+    assert drain.wait(300) == 0
+    wait_for(lambda: fleet.copies("web") == {destination: RUNNING})
+
+
 def test_the_sources_copy_runs_on_after_an_abort_though_run_dir_was_emptied(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")

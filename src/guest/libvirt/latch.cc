@@ -109,7 +109,7 @@ void Latch::open_in_doubt(SourceJob* job) const {
       set_snapshots_aside();
       job = &own.emplace(uri_, uuid_, SourceJob::For::kKeeping);
     }
-    job->outlast_daemon();
+    job->outlast_daemon(qemu_);
     ask(job, kDropPipe);
   }
   const File pipe = find_pipe(qemu_);

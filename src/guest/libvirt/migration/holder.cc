@@ -26,7 +26,7 @@ File open_for_writing(const std::string& uuid) {
 bool tell_to_end(const File& fifo) { return fifo && ::write(fifo.descriptor(), "\n", 1) == 1; }
 
 // The shell has both ends of the FIFO, so it reads no end of file when this daemon dies.
-pid_t start(const std::string& uuid, const File& fifo, int socket) {
+pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {
   constexpr int kSocket = STDERR_FILENO + 1;
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -38,10 +38,14 @@ pid_t start(const std::string& uuid, const File& fifo, int socket) {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  const char* words[] = {"/bin/sh", "-c", "read -r _", "gangway-holder", uuid.c_str(), nullptr};
+  const std::string script =
+      fmt::format("until read -r -t 1 || [ ! -d /proc/{} ]; do :; done", qemu);
+  const char* words[] = {"/bin/bash",      "--norc",     "-c",   script.c_str(),
+                         "gangway-holder", uuid.c_str(), nullptr};
+  char* no_environment[] = {nullptr};
   pid_t child = 0;
-  const int code =
-      ::posix_spawn(&child, words[0], &actions, &attributes, const_cast<char**>(words), environ);
+  const int code = ::posix_spawn(&child, words[0], &actions, &attributes, const_cast<char**>(words),
+                                 no_environment);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   errno = code;
@@ -51,12 +55,12 @@ pid_t start(const std::string& uuid, const File& fifo, int socket) {
 
 }  // namespace
 
-Holder::Holder(const std::string& uuid, int socket) {
+Holder::Holder(const std::string& uuid, int socket, pid_t qemu) {
   end(uuid);
   const Path path = make_path_beside_libvirt(uuid + kExtension);
   if (::mkfifo(path.c_str(), 0600) != 0) throw system_error("making " + path.string());
   fifo_ = File::open(path, O_RDWR);
-  std::thread([child = start(uuid, fifo_, socket)] {
+  std::thread([child = start(uuid, fifo_, socket, qemu)] {
     while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
   }).detach();
 }

@@ -9,10 +9,12 @@ namespace gangway::guest::libvirt {
 // a job that this daemon ends, nor one whose libvirtd ends.
 //
 // It is a shell that waits for a line from a FIFO, which is named by the domain's UUID. So any
-// later daemon finds it, without run_dir. Any thread may call, and no call waits.
+// later daemon finds it, without run_dir. It also ends within a second of QEMU, since the job would
+// keep everybody from the stopped domain too. Any thread may call, and no call waits.
 class Holder {
  public:
-  Holder(const std::string& uuid, int socket);  // it replaces any other of that domain, or throws
+  // It replaces any other of that domain, or throws.
+  Holder(const std::string& uuid, int socket, pid_t qemu);
   Holder(const Holder&) = delete;
   ~Holder();
 

@@ -42,7 +42,7 @@ void Keeper::take_job() {
     if (!Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept)) return;
     job_ = std::make_unique<SourceJob>(uri_, uuid_, SourceJob::For::kKeeping);
     // A copy without a latch may be the guest, which others must be able to resume.
-    if (Latch::find(qemu_)) job_->outlast_daemon();
+    if (Latch::find(qemu_)) job_->outlast_daemon(qemu_);
   } catch (const Error& error) {
     if (std::exchange(has_warned_, true)) return;
     spdlog::warn("{}; others could change its paused copy: uuid={}", error.what(), uuid_);

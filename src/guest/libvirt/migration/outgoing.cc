@@ -266,7 +266,7 @@ void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_runni
   const std::string refusal = latch_.close(was_running, &saved->job());
   is_latch_in_doubt_ = false;
   if (refusal.empty()) {
-    saved->job().outlast_daemon();
+    saved->job().outlast_daemon(memory_.process());
     return shield_.raise();
   }
   latch_refusal_ =

@@ -180,8 +180,8 @@ std::string SourceJob::with_domain(std::string_view doing,
   return call(doing, work);
 }
 
-void SourceJob::outlast_daemon() try {
-  holder_.emplace(uuid_, socket_);
+void SourceJob::outlast_daemon(const Process& qemu) try {
+  holder_.emplace(uuid_, socket_, qemu.pid());
 } catch (const std::runtime_error& error) {
   spdlog::warn("{}; if this daemon dies, others could change its paused copy: uuid={}",
                error.what(), uuid_);

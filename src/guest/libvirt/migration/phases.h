@@ -41,7 +41,7 @@ class SourceJob {
   bool may_have_suspended() const { return may_have_suspended_; }
 
   // Gives the job a Holder, for as long as this object lasts. It only warns if it cannot.
-  void outlast_daemon();
+  void outlast_daemon(const Process& qemu);
 
   // Any other call about the domain, on this job's connection. `work` is as in Connection::call().
   std::string with_domain(std::string_view doing,

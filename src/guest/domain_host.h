@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "guest/vmm.h"
 #include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
@@ -23,6 +25,7 @@ class DomainHost {
     proto::SavedDomain saved;
     uint64_t stamp = 0;       // as stamp_of() gave it just before
     bool in_transit = false;  // it is paused because somebody is starting or migrating it
+    std::set<Path> disks;     // the files that `saved` writes as disks
   };
 
   virtual ~DomainHost() = default;
@@ -65,9 +68,15 @@ class DomainHost {
   virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }
 
   // Starts the domain paused, unless it is active. It changes no definition and no managed save.
-  // kOwn is this host's definition if it has one, and else `saved`.
+  // kOwn is this host's definition if it has one, and else `saved`. It refuses `saved` if its disks
+  // show that it is out of date, by an overlay or by a change mark of the instance `last_run`.
   enum class From { kOwn, kSaved };
-  virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) = 0;
+  virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
+                    uint64_t last_run) = 0;
+  // Writes or removes a mark beside each disk. It tells other hosts that the instance has a newer
+  // definition than the store.
+  virtual void set_change_mark(const std::string& /*uuid*/, uint64_t /*instance*/,
+                               const std::set<Path>& /*disks*/, bool /*is_changed*/) {}
   // For a domain that has never run here, before boot(): see libvirt/definition/left_state.h.
   virtual void set_left_state_aside(const std::string& /*uuid*/, const proto::SavedDomain&) {}
   virtual bool has_managed_save(const std::string& uuid) = 0;

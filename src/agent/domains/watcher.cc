@@ -49,6 +49,7 @@ Task<> DomainWatcher::run() {
 Task<> DomainWatcher::notice_changes() {
   uint64_t activity = 0;
   for (Time next;; co_await sleep(kChangeInterval)) {
+    marks_.step();
     const auto instances = guests_.all();
     if (instances.empty()) continue;
     const auto stamps = co_await libvirt_.peek([&](DomainHost& host) {
@@ -64,7 +65,10 @@ Task<> DomainWatcher::notice_changes() {
     });
     for (const auto& [uuid, current] : stamps) {
       const auto instance = guests_.domain(uuid);
-      if (!instance || !is_settled(*instance) || !instance->vmm().is_alive()) continue;
+      if (!instance || !is_settled(*instance)) continue;
+      // Even if it has stopped: it may be changed and started again before the ledger hears.
+      marks_.note_stamp(*instance, current.definition);
+      if (!instance->vmm().is_alive()) continue;
       Seen& seen = seen_[uuid];
       if (seen.stamps == current && seen.instance == instance->instance()) continue;
       if (seen.stamps != current && seen.looking) next = {};  // that look may have missed it
@@ -277,6 +281,7 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   if (!reconciler_.is_defined(*instance)) throw Error(Error::kConflict, "it has only just arrived");
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
   if (!found || !instance->vmm().is_alive()) throw Error(Error::kNotFound, "it has stopped");
+  marks_.note_described(*instance, *found);
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();
   const uint64_t digest = definition.libvirt().digest();
@@ -291,6 +296,7 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
     const DomainNotes::Stamp stamp{note->first_instance(), instance->instance(), found->stamp};
     co_await blocking().run([&] { notes_.set_stamp(uuid, stamp); });
   }
+  marks_.note_published(*instance, *found);
   co_return definition;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/domains/change_marks.h"
 #include "agent/domains/reconciler.h"
 
 namespace gangway::agent {
@@ -81,6 +82,7 @@ class DomainWatcher {
   ledger::FencedLedgerClient& ledger_;
   LocalGuests& guests_;
   const ReconcileSoon reconcile_soon_;
+  ChangeMarks marks_{libvirt_, guests_};
   Semaphore taking_up_;               // in the store, one host's take-ups would only conflict
   bool is_guarded_ = true;            // run() finds out before it describes any domain
   std::set<std::string> unguarded_;   // the UUIDs whose notes others have removed

@@ -2,7 +2,10 @@
 
 #include <sys/fsuid.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/types.h>
+
+#include "base/file.h"
 
 namespace gangway::guest::libvirt {
 
@@ -28,5 +31,14 @@ class AsOwner {
   const gid_t group_;
   const uid_t user_;
 };
+
+// Calls `attempt`, and calls it again as the owner of `file` if it returns false.
+bool as_root_or_owner(const Path& file, auto attempt) {
+  if (attempt()) return true;
+  struct stat status{};
+  if (::stat(file.c_str(), &status) != 0) return false;
+  const AsOwner owner(status.st_uid, status.st_gid);
+  return attempt();
+}
 
 }  // namespace gangway::guest::libvirt

@@ -1,7 +1,8 @@
 // The DomainHost of a real libvirtd.
-#include <sys/utsname.h>
+#include <spdlog/spdlog.h>
 
 #include "guest/domain_host.h"
+#include "guest/libvirt/definition/change_marks.h"
 #include "guest/libvirt/definition/check_needs.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/followed.h"
@@ -12,6 +13,7 @@
 #include "guest/libvirt/definition/overlays.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/domain.h"
+#include "guest/libvirt/examination.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/own_images.h"
 #include "guest/libvirt/migration/variables.h"
@@ -76,6 +78,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     std::set<std::string> needs = host.of(live.first_child());
     if (found.saved.persistent()) host.add_for_next_boot(parse_xml(next).first_child(), needs);
     libvirt.mutable_needs()->Add(needs.begin(), needs.end());
+    found.disks = written_disks(connection, parse_xml(next).first_child());
     // A destination checks the XML of both for itself. These needs foretell its answer.
     std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
     accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
@@ -118,36 +121,15 @@ DomainHost::Listed::Motion motion_of(const DomainHandle& domain) {
                                                           : Listed::kStopsForOtherReason;
 }
 
-std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersion) ask) {
-  unsigned long version = 0;
-  check(ask(connection, &version));
-  return fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000);
-}
-
-proto::ExaminedHost examine(virConnectPtr connection) {
-  const pugi::xml_document document = parse_xml(take(virConnectGetCapabilities(connection)));
-  const pugi::xml_node capabilities = document.first_child();
-  utsname system{};
-  ::uname(&system);
-  proto::ExaminedHost found;
-  found.set_libvirt_host_uuid(capabilities.child("host").child_value("uuid"));
-  proto::Platform& platform = *found.mutable_platform();
-  platform.set_kernel(system.release);
-  platform.set_libvirt(version_from(connection, virConnectGetLibVersion));
-  platform.set_qemu(version_from(connection, virConnectGetVersion));
-  platform.set_kvm(!!capabilities.select_node("guest/arch[@name='x86_64']/domain[@type='kvm']"));
-  // An image on shared storage can make QEMU open any file that QEMU's user may open.
-  const bool is_root =
-      !!capabilities.select_node("host/secmodel[model='dac']/baselabel[starts-with(., '+0:')]");
-  if (is_root || !capabilities.select_node("host/secmodel[model='apparmor' or model='selinux']")) {
-    proto::Finding& finding = *found.add_findings();
-    finding.set_topic("confinement");
-    finding.set_text(
-        fmt::format("QEMU {}, so whoever can write a disk image can reach this host's files",
-                    is_root ? "runs as root" : "has no AppArmor or SELinux profile"));
-    finding.set_remedy("Set `user` and `security_driver` in /etc/libvirt/qemu.conf.");
+// A mark that stays does no harm, since it names an instance that has ended.
+void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
+                      const std::string& uuid, uint64_t instance) {
+  try {
+    const pugi::xml_document xml = parse_xml(unpack_xml(saved));
+    remove_change_marks(written_disks(connection, xml.first_child()), uuid, instance);
+  } catch (const Error& error) {
+    spdlog::info("removing the marks of the domain {}: {}", uuid, error.what());
   }
-  return found;
 }
 
 class Host final : public DomainHost {
@@ -239,18 +221,22 @@ class Host final : public DomainHost {
     });
   }
 
-  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
+  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
+            uint64_t last_run) override {
     connection_.call("starting a domain", uuid, kStartTimeout,
                      [=, allowed = allowed_for(saved)](virConnectPtr to) {
                        const DomainHandle known = find_domain(to, uuid);
                        if (known && check(virDomainIsActive(known.get())) != 0) return;
                        if (known && from == From::kOwn) {
                          check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
+                         remove_old_marks(to, saved, uuid, last_run);
                          return remove_left_links(to, known);
                        }
                        const std::string xml =
                            with_lasting_tpm(checked_xml(to, unpack_xml(saved), uuid, allowed));
-                       refuse_covered_disks(to, parse_xml(xml).first_child());
+                       const auto disks = written_disks(to, parse_xml(xml).first_child());
+                       refuse_covered_disks(disks);
+                       refuse_marked_disks(disks, uuid, last_run);
                        const DomainHandle made(
                            check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
                        try {
@@ -261,6 +247,14 @@ class Host final : public DomainHost {
                        }
                        remove_left_links(to, made);
                      });
+  }
+
+  // As a call it has a time limit. Storage that hangs must not hold up the domain's other calls.
+  void set_change_mark(const std::string& uuid, uint64_t instance, const std::set<Path>& disks,
+                       bool is_changed) override {
+    connection_.call("marking a domain's disks", "marks of " + uuid, [=](virConnectPtr) {
+      (is_changed ? write_change_marks : remove_change_marks)(disks, uuid, instance);
+    });
   }
 
   void set_left_state_aside(const std::string& uuid, const proto::SavedDomain& saved) override {

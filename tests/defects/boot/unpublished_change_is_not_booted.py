@@ -1,9 +1,6 @@
 """A host is cut off, an overlay in another directory is put on a domain's disk, and the host loses
-power at once. No other host can know of the overlay, so the domain is booted elsewhere on its base
-image.
+power at once. The domain must not be booted elsewhere on its base image.
 """
-
-# Open: no other host can tell this from a loss of power with no change before it.
 
 from domains import disk
 from small import A, image, run, soon

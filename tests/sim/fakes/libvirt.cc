@@ -190,7 +190,8 @@ class Host : public guest::DomainHost {
     return definitions().erase(uuid) != 0 ? "a folder" : "";
   }
   bool has_managed_save(const std::string&) override { return false; }
-  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
+  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
+            uint64_t) override {
     require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
     if (active_on(machine_, uuid) != nullptr) return;
     const Domain& domain = domains().at(uuid);

@@ -1,7 +1,12 @@
 #include "guest/libvirt/definition/overlays.h"
 
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+
+#include <deque>
 #include <fstream>
 
+#include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt {
@@ -11,6 +16,10 @@ namespace fs = std::filesystem;
 
 // A snapshot makes the overlay first, and then flushes the disk.
 constexpr auto kFlushTime = std::chrono::seconds(5);
+// A restart waits for the search, and a file system can be of any size. The disk's own directory
+// is always read to its end.
+constexpr size_t kMaxEntries = 20'000;
+constexpr auto kMaxSearchTime = std::chrono::seconds(2);
 
 uint64_t big_endian(std::string_view bytes) {
   uint64_t number = 0;
@@ -22,7 +31,11 @@ uint64_t big_endian(std::string_view bytes) {
 Path backing_file_of(const Path& image) {
   constexpr size_t kHeaderBytes = 20;
   constexpr size_t kMaxNameBytes = 1023;
-  std::ifstream file(image, std::ios::binary);
+  std::ifstream file;
+  as_root_or_owner(image, [&] {
+    file.open(image, std::ios::binary);
+    return file.is_open();
+  });
   std::string header(kHeaderBytes, '\0');
   if (!file.read(header.data(), kHeaderBytes) || !header.starts_with("QFI\xfb")) return {};
   const uint64_t offset = big_endian(header.substr(8, 8));
@@ -36,32 +49,89 @@ Path backing_file_of(const Path& image) {
   return image.parent_path() / name;  // which may be absolute
 }
 
-// An overlay that is older than its disk has been committed or given up.
-void refuse_if_covered(const Path& disk) {
+// It asks no file server, since the directory may be a mount that hangs. Nothing for a link.
+std::optional<dev_t> file_system_of(const Path& directory) {
+  constexpr int kFlags = AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT | AT_SYMLINK_NOFOLLOW;
+  struct statx status{};
+  if (::statx(AT_FDCWD, directory.c_str(), kFlags, STATX_TYPE, &status) != 0 ||
+      !S_ISDIR(status.stx_mode)) {
+    return std::nullopt;
+  }
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+fs::directory_iterator entries_of(const Path& directory) {
+  fs::directory_iterator entries;
+  as_root_or_owner(directory, [&] {
+    std::error_code error;
+    entries = fs::directory_iterator(directory, error);
+    return !error;
+  });
+  return entries;
+}
+
+// Returns an image that has the disk as its backing file, or an empty path. The nearest directories
+// come first. An overlay that is older than its disk has been committed or given up.
+Path find_overlay(const Path& disk) {
   std::error_code error;
   const auto written = fs::last_write_time(disk, error);
-  if (error || !fs::is_regular_file(disk, error)) return;
+  if (error || !fs::is_regular_file(disk, error)) return {};
   const std::optional<FileId> id = file_id(disk);
-  for (const fs::directory_entry& entry : fs::directory_iterator(disk.parent_path(), error)) {
+  const auto is_overlay = [&](const fs::directory_entry& entry) {
     if (!entry.is_regular_file(error) || entry.last_write_time(error) < written - kFlushTime)
-      continue;
+      return false;
     const Path backing = backing_file_of(entry.path());
-    if (backing.empty() || file_id(backing) != id) continue;
-    throw Error(Error::kCorrupt,
-                "its disk {:.150} has an overlay, {:.150}, that its last known definition lacks. "
-                "Let its own host start it, or move that file to another directory",
-                disk.string(), entry.path().filename().string());
+    return !backing.empty() && file_id(backing) == id;
+  };
+
+  // These two differ if the disk is a link.
+  const std::set<Path> own{fs::canonical(disk.parent_path(), error),
+                           fs::canonical(disk, error).parent_path()};
+  std::set<Path> known = own;
+  std::deque<Path> waiting(own.begin(), own.end());
+  const auto deadline = std::chrono::steady_clock::now() + kMaxSearchTime;
+  for (size_t entries = 0; !waiting.empty(); waiting.pop_front()) {
+    const Path& directory = waiting.front();
+    const bool is_own = own.contains(directory);
+    const auto file_system = file_system_of(directory);
+    const auto add = [&](const Path& next) {
+      if (file_system_of(next) == file_system && known.insert(next).second) waiting.push_back(next);
+    };
+    if (!file_system) continue;
+    add(directory.parent_path());
+    for (auto each = entries_of(directory); each != fs::end(each); each.increment(error)) {
+      if (!is_own && (++entries > kMaxEntries || std::chrono::steady_clock::now() > deadline))
+        return {};
+      const bool is_link = each->is_symlink(error);
+      if (!is_link && each->is_directory(error)) add(each->path());
+      if ((is_own || !is_link) && is_overlay(*each)) return each->path();
+    }
   }
+  return {};
 }
 
 }  // namespace
 
-void refuse_covered_disks(virConnectPtr connection, pugi::xml_node domain) {
+std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
+  std::set<Path> disks;
   for (const pugi::xpath_node& found : domain.select_nodes("devices/disk[not(readonly)]/source")) {
     const pugi::xml_node source = found.node();
     const Path disk = source.attribute("volume") ? path_of_volume(connection, source)
                                                  : Path(source.attribute("file").value());
-    if (disk.is_absolute()) refuse_if_covered(disk);
+    std::error_code ignored;
+    if (disk.is_absolute() && !fs::is_block_file(disk, ignored)) disks.insert(disk);
+  }
+  return disks;
+}
+
+void refuse_covered_disks(const std::set<Path>& disks) {
+  for (const Path& disk : disks) {
+    const Path overlay = find_overlay(disk);
+    if (overlay.empty()) continue;
+    throw Error(Error::kCorrupt,
+                "its disk {:.150} has an overlay, {:.150}, that its last known definition lacks. "
+                "Let its own host start it, or `touch` the disk if that overlay is of no use",
+                disk.string(), overlay.string());
   }
 }
 

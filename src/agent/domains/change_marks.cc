@@ -1,0 +1,83 @@
+#include "agent/domains/change_marks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "page/digest.h"
+
+namespace gangway::agent {
+namespace {
+
+using guest::DomainHost;
+
+// The ledger usually has a change by then, and nothing is written to the domain's storage.
+constexpr Duration kMarkDelay = 100ms;
+constexpr Duration kRetryInterval = 2s;
+
+uint64_t digest_of(const DomainHost::Description& found) {
+  return page::hash_text(found.saved.SerializeAsString());
+}
+
+}  // namespace
+
+void ChangeMarks::note_published(const guest::LocalGuest& instance,
+                                 const DomainHost::Description& found) {
+  if (!found.definition.libvirt().manager().empty()) return;  // Gangway never boots it
+  const auto [entry, is_new] = published_.try_emplace(instance.instance());
+  Published& domain = entry->second;
+  if (is_new) domain.marked = found.disks;  // by an earlier daemon
+  domain.uuid = found.definition.libvirt().uuid();
+  domain.stamp = found.stamp;
+  domain.digest = digest_of(found);
+  domain.is_marked &= domain.disks == found.disks;
+  domain.disks = found.disks;
+  domain.mark_at = Time::max();
+}
+
+void ChangeMarks::note_described(const guest::LocalGuest& instance,
+                                 const DomainHost::Description& found) {
+  const auto entry = published_.find(instance.instance());
+  if (entry != published_.end() && entry->second.digest != digest_of(found))
+    entry->second.mark_at = std::min(entry->second.mark_at, now() + kMarkDelay);
+}
+
+void ChangeMarks::note_stamp(const guest::LocalGuest& instance, uint64_t stamp) {
+  const auto entry = published_.find(instance.instance());
+  if (entry != published_.end() && entry->second.stamp != stamp)
+    entry->second.mark_at = std::min(entry->second.mark_at, now() + kMarkDelay);
+}
+
+void ChangeMarks::step() {
+  for (auto entry = published_.begin(); entry != published_.end();) {
+    auto& [instance, domain] = *entry++;
+    if (now() < domain.next_try) continue;
+    // An instance is forgotten only once the ledger has answered.
+    const auto present = guests_.domain(domain.uuid);
+    const bool has_ended = !present || present->instance() != instance;
+    if (has_ended && (domain.marked.empty() || domain.has_failed)) {
+      published_.erase(std::prev(entry));
+      continue;
+    }
+    const bool is_changed = !has_ended && now() >= domain.mark_at;
+    if (is_changed ? domain.is_marked || domain.disks.empty() : domain.marked.empty()) continue;
+    domain.next_try = Time::max();
+    spawn("marking a domain's disks", set(instance, domain, is_changed));
+  }
+}
+
+Task<> ChangeMarks::set(uint64_t instance, Published& domain, bool is_changed) {
+  const Semaphore::Permit permit = co_await calls_.acquire();
+  const std::string uuid = domain.uuid;
+  const std::set<Path> disks = is_changed ? domain.disks : domain.marked;
+  domain.marked.insert(disks.begin(), disks.end());
+  const auto write = [&](DomainHost& host) {
+    host.set_change_mark(uuid, instance, disks, is_changed);
+  };
+  const auto error = co_await try_await(libvirt_.peek(write, Priority::kUrgent));
+  domain.is_marked = is_changed && !error && disks == domain.disks;
+  if (!is_changed && !error) domain.marked.clear();
+  domain.next_try = error ? now() + kRetryInterval : Time::min();
+  if (!std::exchange(domain.has_failed, error.has_value()) && error)
+    spdlog::warn("the domain {}: {}", uuid, error->what());
+}
+
+}  // namespace gangway::agent

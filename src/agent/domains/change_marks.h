@@ -1,0 +1,45 @@
+#pragma once
+
+#include "agent/domains/libvirt.h"
+#include "agent/local_guests.h"
+
+namespace gangway::agent {
+
+// Keeps a mark beside a domain's disks while the domain has a change that the ledger lacks. A host
+// that is cut off from the cluster may still reach its storage. If it then loses power, the mark
+// keeps others from booting the older definition. It lives as long as the loop runs. Loop only.
+class ChangeMarks {
+ public:
+  ChangeMarks(Libvirt& libvirt, LocalGuests& guests) : libvirt_(libvirt), guests_(guests) {}
+
+  // The ledger has this description. The other two calls compare with it.
+  void note_published(const guest::LocalGuest& instance,
+                      const guest::DomainHost::Description& found);
+  void note_described(const guest::LocalGuest& instance,
+                      const guest::DomainHost::Description& found);
+  void note_stamp(const guest::LocalGuest& instance, uint64_t stamp);
+
+  void step();  // starts to write or remove the marks that are due
+
+ private:
+  struct Published {
+    std::string uuid;
+    uint64_t stamp = 0;
+    uint64_t digest = 0;  // of the saved definition
+    std::set<Path> disks;
+    Time mark_at = Time::max();  // unless the ledger has the change by then
+    std::set<Path> marked;       // the disks that may have a mark
+    bool is_marked = false;      // all of `disks` have one
+    Time next_try = Time::min();
+    bool has_failed = false;
+  };
+
+  Task<> set(uint64_t instance, Published& domain, bool is_changed);
+
+  Libvirt& libvirt_;
+  LocalGuests& guests_;
+  Semaphore calls_{2};                       // storage that hangs must not take all threads
+  std::map<uint64_t, Published> published_;  // by instance
+};
+
+}  // namespace gangway::agent

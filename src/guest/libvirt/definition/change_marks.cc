@@ -1,0 +1,62 @@
+#include "guest/libvirt/definition/change_marks.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "guest/libvirt/as_owner.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+Path mark_beside(const Path& disk, const std::string& uuid, uint64_t instance) {
+  return disk.parent_path() / fmt::format(".gangway-changed-{}-{:x}", uuid, instance);
+}
+
+// With O_EXCL it follows no link that another host has put there.
+bool create_mark(const Path& mark) {
+  const File file(::open(mark.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+  if (!file) return errno == EEXIST;
+  const File directory(::open(mark.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory) directory.sync();
+  return true;
+}
+
+bool remove_mark(const Path& mark) {
+  struct stat status{};
+  return ::lstat(mark.c_str(), &status) != 0 || ::unlink(mark.c_str()) == 0;
+}
+
+void change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance,
+                  bool (*change)(const Path&)) {
+  Path failed;
+  for (const Path& disk : disks) {
+    const auto attempt = [&] { return change(mark_beside(disk, uuid, instance)); };
+    if (!as_root_or_owner(disk, attempt) && !as_root_or_owner(disk.parent_path(), attempt))
+      failed = disk.parent_path();
+  }
+  if (!failed.empty()) throw Error(Error::kFailed, "{} cannot be written", failed.string());
+}
+
+}  // namespace
+
+void write_change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {
+  change_marks(disks, uuid, instance, create_mark);
+}
+
+void remove_change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {
+  change_marks(disks, uuid, instance, remove_mark);
+}
+
+void refuse_marked_disks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {
+  for (const Path& disk : disks) {
+    const Path mark = mark_beside(disk, uuid, instance);
+    if (struct stat status{}; ::lstat(mark.c_str(), &status) != 0) continue;
+    throw Error(Error::kCorrupt,
+                "it was changed on its last host, which could not tell the store. Let that host "
+                "start it, or remove {:.200} to boot the older definition",
+                mark.string());
+  }
+}
+
+}  // namespace gangway::guest::libvirt

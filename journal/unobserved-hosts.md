@@ -17,7 +17,7 @@ The probe's sign costs availability: after a host has hung with its power on, it
 
 ## What no sign can show
 
-Take two histories. In the first, a host loses power at some moment. In the second it is cut off at that moment, its daemon dies or its storage is cut off too, an administrator changes a definition or removes the guard's notes on its own disk, and it loses power before the probe is next asked.
+Take two histories. In the first, a host loses power at some moment. In the second it is cut off at that moment, its daemon dies or its storage is cut off too, an administrator changes a definition on its own disk, and it loses power before the probe is next asked.
 Every other host gets the same packets in both, the probe gives the same answers, and an idle guest leaves the same bytes on shared storage. So Gangway does the same in both. It must restart the domain in the first, and so does in the second.
 
 The same holds for a probe that goes wrong after its last trial. A host that is cut off, and of which the probe says "off", sends the others what a host without power does. QEMU's lock still keeps a second copy from a disk that is a file.
@@ -26,7 +26,7 @@ Only the host itself could make the histories differ, by refusing changes, or by
 
 Two things lie outside this argument:
 
-- **The histories need not be told apart if the host mends itself.** A hook that was removed is put back by the next boot, before libvirtd starts.
+- **The histories need not be told apart if the host mends itself.** A hook that was removed is put back by the next boot, before libvirtd starts. A second hook and spare notes come from outside `/etc/libvirt`.
 - **A change that leaves bytes on shared storage is not the same history.** The last two signs are such bytes. libvirt runs no hook for a snapshot, a block job or a new definition, so only the daemon can write the mark, and only afterwards.
 
 ## What was not taken

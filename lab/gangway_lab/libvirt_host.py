@@ -4,6 +4,7 @@ The host's programs are started through its `enter` script. That script gives th
 and its own /etc/libvirt, /run and /var folders. So its gangwayd finds libvirt where a real one does.
 """
 
+import contextlib
 import os
 import shlex
 import shutil
@@ -235,10 +236,18 @@ class LibvirtHost:
     def boot(self):
         """Does what systemd does with packaging/gangway.tmpfiles."""
         etc = self.files.libvirt / "etc"
-        copy, hook = etc / "gangway/hook.sh", etc / "hooks/qemu.d/gangway"
-        if copy.exists() and not hook.exists():
-            hook.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(copy, hook)
+        hooks = etc / "hooks/qemu.d"
+        copies = {
+            hooks / "gangway": etc / "gangway/hook.sh",
+            hooks / "gangway-spare": self.files.libvirt / "lib/gangway-guard/hook.sh",
+        }
+        with contextlib.suppress(OSError):
+            (hooks / "gangway-spare").unlink()
+        for hook, copy in copies.items():
+            if copy.exists() and not hook.exists():
+                with contextlib.suppress(OSError):  # the boot goes on
+                    hooks.mkdir(parents=True, exist_ok=True)
+                    shutil.copy(copy, hook)
 
 
 def start_all(hosts):

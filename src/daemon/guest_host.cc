@@ -60,8 +60,9 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
   net::Network network(credentials, config.address, config.failure_timeout);
   network.listen();  // this fails while the daemon runs, which would take the domains up again
   ledger::Client ledger(network, host.control_hosts, config.data_dir / "store-mark");
-  agent::DomainNotes notes(guest::open_domain_host(host.guests)->guards_dir(),
-                           guest::permits_dir(host.run_dir));
+  const auto libvirt = guest::open_domain_host(host.guests);
+  agent::DomainNotes notes(libvirt->guards_dir(), guest::permits_dir(host.run_dir),
+                           libvirt->spare_guards_dir());
   const auto error = co_await try_await(agent::leave(ledger, {config.name, config.boot_id}, notes));
   fmt::print(error ? stderr : stdout, "{}\n",
              error ? error->what()

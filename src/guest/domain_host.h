@@ -92,6 +92,9 @@ class DomainHost {
   // For the files that guard domains. It is on the disk that has libvirt's definitions, so that
   // libvirt never starts with a definition but without its guard. It does not block.
   virtual Path guards_dir() const = 0;
+  // For a second file of each, out of reach of the tools that manage libvirt's configuration.
+  // Either file guards the domain. It is empty if there is no such place.
+  virtual Path spare_guards_dir() const { return {}; }
   // Makes libvirt refuse to start any domain whose UUID names a file in `guarded` but none in
   // `permitted`. While one that has both is stopped or migrated away, there is also UUID.stopped in
   // `guarded`; after a migration, UUID.migrated in `permitted` too. While one runs that was started

@@ -152,7 +152,8 @@ def test_on_a_hosts_own_word_its_domains_start_only_there(lab):
     lab.command("strike", "kill", A)
     wait_for(lambda: fleet.copies("db").get(A) == Copy("shut off", True, False))
     for name in by_hand[1:]:
-        (lab.layout.host(A).libvirt / "etc/gangway" / uuids[name]).unlink()
+        for notes in "etc/gangway", "lib/gangway-guard":
+            (lab.layout.host(A).libvirt / notes / uuids[name]).unlink()
         fleet.domain(A, name).create()
     file.write_text(good)
     lab.command("undo", "kill")

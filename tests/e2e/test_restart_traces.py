@@ -1,11 +1,18 @@
 """What a host that is lost, or a copy that has ended, leaves behind, and what a restart makes of it."""
 
+import shutil
+import subprocess
+from pathlib import Path
+
+import libvirt
 import pytest
 from harness import needs_root, wait_for
-from test_domain_definitions import INACTIVE, qcow2
+from test_domain_definitions import INACTIVE, qcow2, unobserved_until_power_loss
+from test_domain_restarts import starts_on
 from test_restart_evidence import confirm_off
 from test_restart_gate import A, hosts_running, note_on, without_probe
 from test_restart_unobserved import start_fleet
+from virt import Copy
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -42,3 +49,39 @@ def test_a_change_on_a_host_that_is_cut_off_is_marked_beside_the_disks(lab):
     lab.command("undo")
     wait_for(lambda: fleet.running().get("waits") == A)
     assert "<title>new" in fleet.domain(A, "waits").XMLDesc() and not marks("waits")
+
+
+def test_a_domain_stays_guarded_if_the_hook_is_overwritten_and_the_notes_are_removed(lab):
+    fleet = start_fleet(lab, (1, 2))
+    fleet.start(A, "web", autostart=True)
+    fleet.wait_until_listed({"web": A})
+    etc = lab.layout.host(A).libvirt / "etc"
+    with unobserved_until_power_loss(lab, fleet, A):
+        (etc / "hooks/qemu.d/gangway").write_text("#!/bin/sh\n")
+        shutil.rmtree(etc / "gangway")
+        subprocess.run(["sync", "--file-system", etc], check=True)
+    wait_for(lambda: fleet.running().get("web", A) != A)
+
+    lab.command("strike", "kill", A)
+    lab.command("undo", "power-loss")
+    log = lab.layout.host(A).libvirtd_log
+    wait_for(lambda: "Failed to autostart" in log.read_text() or starts_on(lab, A, "web") > 1)
+    assert A not in hosts_running(fleet, "web")
+    with pytest.raises(libvirt.libvirtError, match="remove /var/lib/gangway-guard/"):
+        fleet.domain(A, "web").create()
+    lab.command("undo")
+    wait_for(lambda: not list(etc.parent.glob("lib/gangway-guard/*-*")))
+    assert fleet.copies("web")[A] == Copy("shut off", True, False)  # it has lost its autostart
+
+
+@pytest.mark.skipif(not shutil.which("systemd-tmpfiles"), reason="needs systemd-tmpfiles")
+def test_systemd_replaces_the_spare_hook_as_the_lab_does(tmp_path):
+    copy = tmp_path / "var/lib/gangway-guard/hook.sh"
+    hook = tmp_path / "etc/libvirt/hooks/qemu.d/gangway-spare"
+    for file, text in (copy, "guard"), (hook, "overwritten"):
+        file.parent.mkdir(parents=True)
+        file.write_text(text)
+    rules = Path(__file__).resolve().parents[2] / "packaging/gangway.tmpfiles"
+    boot = ["--create", "--remove", "--boot"]
+    subprocess.run(["systemd-tmpfiles", "--root", tmp_path, *boot, rules], check=True)
+    assert hook.read_text() == "guard" and hook.stat().st_mode & 0o100

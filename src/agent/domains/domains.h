@@ -15,7 +15,7 @@ class Domains {
           DomainWatcher::ReconcileSoon reconcile_soon)
       : ledger_(ledger.unfenced()),
         guests_(guests),
-        notes_(host->guards_dir(), guest::permits_dir(run_dir)),
+        notes_(host->guards_dir(), guest::permits_dir(run_dir), host->spare_guards_dir()),
         libvirt_(std::move(host)),
         notices_(ledger.unfenced()),
         unlisted_(libvirt_, notes_, ledger, reconcile_soon),

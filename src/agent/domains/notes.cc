@@ -1,5 +1,7 @@
 #include "agent/domains/notes.h"
 
+#include <spdlog/spdlog.h>
+
 #include <fstream>
 #include <sstream>
 
@@ -17,16 +19,48 @@ static uint64_t instance_in(const Path& file) {
   return instance;
 }
 
-DomainNotes::DomainNotes(Path notes_dir, Path permits_dir)
-    : notes_dir_(std::move(notes_dir)), permits_dir_(std::move(permits_dir)) {
+DomainNotes::DomainNotes(Path notes_dir, Path permits_dir, Path spares_dir)
+    : notes_dir_(std::move(notes_dir)),
+      permits_dir_(std::move(permits_dir)),
+      spares_dir_(std::move(spares_dir)) {
   fs::create_directories(permits_dir_);
   if (fs::create_directories(notes_dir_)) sync_directory(notes_dir_.parent_path());
+  restore_from_spares();
   for (const auto& entry : fs::directory_iterator(notes_dir_)) {
     if (entry.path().has_extension()) continue;  // it is beside a note, or was being written
     proto::DomainNote& note = notes_[entry.path().filename()];
     if (note.ParseFromString(read_file(entry)) && is_name(note.guest())) continue;
     note.Clear();
     note.set_guest(entry.path().filename());  // the ledger knows no such guest
+  }
+  for (const auto& [uuid, note] : notes_) write_spare(uuid, note);
+}
+
+void DomainNotes::restore_from_spares() const {
+  std::error_code no_spares;
+  if (!spares_dir_.empty() && fs::create_directories(spares_dir_, no_spares))
+    sync_directory(spares_dir_.parent_path());
+  for (const auto& entry : fs::directory_iterator(spares_dir_, no_spares)) {
+    const Path note = notes_dir_ / entry.path().filename();
+    if (note.has_extension() || fs::exists(note)) continue;
+    spdlog::warn("{} has been removed, and is written again", note.string());
+    replace_file(note, read_file(entry));
+  }
+}
+
+// The note alone is a guard, so a full disk here must not keep a domain down.
+void DomainNotes::write_spare(const std::string& uuid, proto::DomainNote note) const {
+  if (spares_dir_.empty()) return;
+  if (note.instance() != 0) note.set_is_spare(true);
+  note.clear_instance();
+  note.clear_last_run();
+  const Path file = spares_dir_ / uuid;
+  try {
+    if (fs::exists(file) && read_file(file) == note.SerializeAsString()) return;
+    if (fs::create_directories(spares_dir_)) sync_directory(spares_dir_.parent_path());
+    replace_file(file, note.SerializeAsString());
+  } catch (const std::exception& error) {
+    spdlog::warn("writing the spare note of the domain {}: {}", uuid, error.what());
   }
 }
 
@@ -41,6 +75,7 @@ Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permi
     if (permit == Permit::kGive) replace_unsynced_file(permits_dir_ / uuid, "");
     if (permit == Permit::kWithdraw) fs::remove(permits_dir_ / uuid);
     replace_file(notes_dir_ / uuid, note.SerializeAsString());
+    write_spare(uuid, note);
     clear_unseen(uuid);
   });
   notes_[uuid] = std::move(note);
@@ -48,6 +83,7 @@ Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permi
 
 Task<> DomainNotes::erase(std::string uuid) {
   co_await blocking().run([&] {
+    if (!spares_dir_.empty() && fs::remove(spares_dir_ / uuid)) sync_directory(spares_dir_);
     if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
     fs::remove(permits_dir_ / (uuid + ".migrated"));

@@ -17,9 +17,12 @@ namespace gangway::agent {
 // guard the domains: libvirt's hook refuses to start one that has a note but no permit. Permits are
 // in run_dir, and end with the boot. A Hold withdraws one too. Loop only; calls about one domain
 // must not overlap.
+//
+// Each note has a spare, which guards the domain as well, and replaces a note that others have
+// removed. A spare names no instance, since what was beside the note has gone with it.
 class DomainNotes {
  public:
-  DomainNotes(Path notes_dir, Path permits_dir);  // blocks
+  DomainNotes(Path notes_dir, Path permits_dir, Path spares_dir = {});  // blocks
 
   const Path& notes_dir() const { return notes_dir_; }
   const Path& permits_dir() const { return permits_dir_; }
@@ -68,8 +71,12 @@ class DomainNotes {
   bool was_resumable(const std::string& uuid, uint64_t instance) const;
 
  private:
+  void write_spare(const std::string& uuid, proto::DomainNote note) const;
+  void restore_from_spares() const;
+
   const Path notes_dir_;
   const Path permits_dir_;
+  const Path spares_dir_;
   std::map<std::string, proto::DomainNote> notes_;
   mutable std::mutex beside_;  // for writing the files beside the notes
 };

@@ -65,7 +65,7 @@ bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,
   const uint64_t stamp = host.stamp_of(uuid);
   const bool is_known = known.first_instance == note.first_instance() && known.stamp == stamp;
   // With no instance in the note, Gangway was writing the definition itself.
-  return stamp != 0 && !is_known && note.instance() != 0;
+  return stamp != 0 && !is_known && (note.instance() != 0 || note.is_spare());
 }
 
 Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,

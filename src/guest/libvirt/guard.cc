@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 
 #include "base/error.h"
 
@@ -12,6 +13,7 @@ namespace gangway::guest::libvirt {
 namespace {
 
 constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
+constexpr char kSpareFile[] = "/etc/libvirt/hooks/qemu.d/gangway-spare";
 constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
 // libvirt also says "stopped" after a start that has failed, and of the spare copy of a move, which
@@ -27,10 +29,8 @@ note='{0}'/"$uuid" permit='{1}'/"$uuid"
 [ -n "$uuid" ] || exit 0
 case "$2" in
 prepare)
-    [ -e "$note" ] || exit 0
-    [ -e "$permit" ] && {{ touch "$permit.starting"; exit 0; }}
-    echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove $note" >&2
-    exit 1 ;;
+    [ -e "$note" ] && [ -e "$permit" ] && touch "$permit.starting"
+{2} ;;
 started)
     rm -f "$permit.starting" "$permit.migrated"
     [ -e "$note" ] || [ -e "$permit.arrival" ] || {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
@@ -52,6 +52,40 @@ esac
 exit 0
 )";
 
+constexpr char kSpareScript[] = R"(#!/bin/sh
+# Written by gangwayd, and put among libvirt's hooks by each boot. It refuses the same starts as the
+# hook "gangway", which may have been overwritten.
+[ "$2 $3" = "prepare begin" ] || exit 0
+uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+note='{0}'/"$uuid" permit='{1}'/"$uuid"
+[ -n "$uuid" ] || exit 0
+{2}
+)";
+
+// The part of both scripts that refuses a start.
+constexpr char kRefusal[] = R"(    [ -e "$permit" ] && exit 0
+    found=
+    for file in "$note" '{}'/"$uuid"; do [ -e "$file" ] && found="$found $file"; done
+    [ -n "$found" ] || exit 0
+    echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove$found" >&2
+    exit 1)";
+
+void keep_script(const Path& file, const std::string& script) {
+  if (!std::filesystem::exists(file) || read_file(file) != script) replace_file(file, script, 0755);
+}
+
+// Each boot copies the first of these to the second: see packaging/gangway.tmpfiles.
+void keep_spare_hook(const std::string& script) {
+  try {
+    if (std::filesystem::exists(kSpareFile)) keep_script(kSpareFile, script);
+    if (std::filesystem::exists(kSpareGuardsDir))
+      keep_script(Path(kSpareGuardsDir) / "hook.sh", script);
+  } catch (const std::exception& error) {
+    static std::once_flag once;
+    std::call_once(once, [&] { spdlog::warn("writing libvirt's spare hook: {}", error.what()); });
+  }
+}
+
 }  // namespace
 
 // libvirtd holds a lock on this file, whose content may be left from one that has died.
@@ -68,13 +102,13 @@ bool write_guard(const Path& guarded, const Path& permitted) {
   if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {
     throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
   }
-  const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
+  const std::string refusal = fmt::format(kRefusal, kSpareGuardsDir);
+  keep_spare_hook(fmt::format(kSpareScript, guarded.string(), permitted.string(), refusal));
+  const std::string script =
+      fmt::format(kGuardScript, guarded.string(), permitted.string(), refusal);
   // Each boot puts this copy in place of a hook that has gone, before libvirtd starts: see
   // packaging/gangway.tmpfiles.
-  const Path copy = guarded / "hook.sh";
-  if (std::filesystem::exists(guarded) &&
-      (!std::filesystem::exists(copy) || read_file(copy) != script))
-    replace_file(copy, script, 0755);
+  if (std::filesystem::exists(guarded)) keep_script(guarded / "hook.sh", script);
   if (::access(kGuardFile, X_OK) == 0 && read_file(kGuardFile) == script) return false;
   spdlog::info("writing libvirt's hook {}", kGuardFile);
   const Path directory = Path(kGuardFile).parent_path();

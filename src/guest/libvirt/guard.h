@@ -4,6 +4,9 @@
 
 namespace gangway::guest::libvirt {
 
+// As DomainHost::spare_guards_dir(). It is not under /var/lib/libvirt, which hosts may share.
+constexpr char kSpareGuardsDir[] = "/var/lib/gangway-guard";
+
 // Writes the hook that DomainHost::install_guard() describes. Returns false if it was in place.
 bool write_guard(const Path& guarded, const Path& permitted);
 

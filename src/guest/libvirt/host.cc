@@ -314,6 +314,7 @@ class Host final : public DomainHost {
   }
 
   Path guards_dir() const override { return kGuardsDir; }
+  Path spare_guards_dir() const override { return kSpareGuardsDir; }
 
   void install_guard(const Path& guarded, const Path& permitted) override {
     if (write_guard(guarded, permitted)) is_guard_new_ = true;

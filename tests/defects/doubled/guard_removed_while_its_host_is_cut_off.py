@@ -1,9 +1,8 @@
 """There is no power probe. Gangway's hook and its notes are removed while a host is cut off and its
 daemon is down, and the host then loses power. After a true `confirm-off`, its domain is started
-elsewhere. When the host returns, libvirt autostarts it there too. With `control`, the notes stay.
+elsewhere. When the host returns, libvirt must not autostart it. With `control`, the notes stay.
 """
 
-# Open: no other host can tell this from a loss of power with no change before it.
 # Breaks: A5 H4
 
 import shutil

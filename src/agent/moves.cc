@@ -156,7 +156,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
   if (record->definition().has_libvirt())
-    co_await domains_->note_arrival(record->definition().libvirt(), instance);
+    co_await domains_->note_arrival(record->definition(), instance);
   proto::GuestDefinition definition = record->definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record->owner());
   Instance local_guest;

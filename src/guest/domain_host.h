@@ -51,6 +51,10 @@ class DomainHost {
   // Whether libvirt is ending the domain's process because a migration has succeeded. It asks no
   // libvirtd.
   virtual bool is_migration_ending(const proto::LibvirtDomain&) { return false; }
+  // Whether libvirt has prepared a process for a migration to this host, and has not been told to
+  // finish it. The guest has never run in that process, and to end it only fails the migration.
+  virtual bool awaits_migration(const proto::LibvirtDomain&) { return false; }
+  virtual bool end_if_awaits_migration(const proto::LibvirtDomain&) { return false; }  // if it did
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 

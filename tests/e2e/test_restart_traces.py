@@ -6,11 +6,12 @@ from pathlib import Path
 
 import libvirt
 import pytest
+from domains import xml
 from harness import needs_root, wait_for
 from test_domain_definitions import INACTIVE, qcow2, unobserved_until_power_loss
 from test_domain_restarts import starts_on
 from test_restart_evidence import confirm_off
-from test_restart_gate import A, hosts_running, note_on, without_probe
+from test_restart_gate import B2, MIGRATE, A, B, hosts_running, note_on, without_probe
 from test_restart_unobserved import start_fleet
 from virt import Copy
 
@@ -85,3 +86,49 @@ def test_systemd_replaces_the_spare_hook_as_the_lab_does(tmp_path):
     boot = ["--create", "--remove", "--boot"]
     subprocess.run(["systemd-tmpfiles", "--root", tmp_path, *boot, rules], check=True)
     assert hook.read_text() == "guard" and hook.stat().st_mode & 0o100
+
+
+def test_a_copy_that_ended_with_its_daemon_hides_no_later_migration(lab):
+    fleet = start_fleet(lab, (1, 2))
+    domain = fleet.start(A, "web")
+    fleet.wait_until_listed({"web": A})
+    reached, go_on = lab.folder / "reached", lab.folder / "go-on"
+    for host in B, B2:
+        hook = lab.layout.host(host).libvirt / "etc/hooks/qemu.d/refuse"
+        hook.write_text(
+            f'#!/bin/sh\n[ "$2" = start ] && [ ! -e {reached} ] || exit 0\necho {host} >{reached}\n'
+            f"until [ -e {go_on} ] || [ ! -e {lab.folder} ]; do sleep 0.1; done\nexit 1\n"
+        )
+        hook.chmod(0o755)
+    drain = lab.start_drain("r01")
+    host = wait_for(lambda: reached.exists() and reached.read_text().strip())
+    lab.command("strike", "kill", host)
+    go_on.touch()
+    lab.gangway("drains", "cancel")
+    drain.wait(120)
+    wait_for(lambda: host not in fleet.copies("web") and domain.jobInfo()[0] == 0)
+
+    domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
+    assert (lab.layout.host(host).libvirt / f"etc/gangway/{domain.UUIDString()}.runs").exists()
+
+
+def test_a_deleted_domain_is_not_started_though_its_host_was_lost_before_it_had_a_note(lab):
+    fleet = start_fleet(lab, (1, 2))
+    lab.gangway("cordon", "r02")
+    domain = fleet.connection(A).defineXML(xml("web"))
+    note = lab.layout.host(A).libvirt / "etc/gangway" / domain.UUIDString()
+    wait_for((note.parents[1] / "hooks/qemu.d/gangway").exists)
+    fleet.start(A, "first")
+    fleet.wait_until_listed({"first": A})
+    note.with_suffix(".new").mkdir()  # so that the note cannot be written
+    domain.create()
+    wait_for(lambda: "web" in lab.vms() and note.with_suffix(".runs").exists())
+    fleet.cut_power(A)
+    wait_for(lambda: lab.vms()["web"]["state"] == "stopped")
+    lab.gangway("vm", "delete", "web")
+    wait_for(lambda: "web" not in lab.vms())
+
+    note.with_suffix(".new").rmdir()
+    lab.command("undo")
+    wait_for(lambda: not note.with_suffix(".runs").exists())
+    assert "web" not in lab.vms() and not hosts_running(fleet, "web")

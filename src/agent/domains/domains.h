@@ -20,7 +20,8 @@ class Domains {
         notices_(ledger.unfenced()),
         unlisted_(libvirt_, notes_, ledger, reconcile_soon),
         reconciler_(libvirt_, notes_, notices_, unlisted_, ledger, guests),
-        watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
+        watcher_(libvirt_, notes_, notices_, reconciler_, ledger, guests,
+                 std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
 
   void route(rack::Member& member, const std::string& answer_key);
@@ -38,7 +39,7 @@ class Domains {
   void note_move_ended(uint64_t move) { hooks_.note_ended(move); }
 
   // For the destination of a move, before it starts the instance: see DomainNotes::arrival().
-  Task<> note_arrival(proto::LibvirtDomain domain, InstanceId instance);
+  Task<> note_arrival(proto::GuestDefinition guest, InstanceId instance);
   bool has_arrived(const guest::LocalGuest& instance) const {
     return notes_.arrival(instance.definition().libvirt().uuid()) == instance.instance();
   }

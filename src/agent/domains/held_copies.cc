@@ -30,6 +30,25 @@ Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
   co_await guests_.create(record.definition(), instance, guest::Start::kFound);
 }
 
+// An arriving copy may have ended while no daemon was here. Its note is needed only while the
+// ledger has, or may come to have, that instance for the guest.
+void DomainReconciler::forget_left_arrivals(const std::string& guest, const Record& record) {
+  std::erase_if(left_arrivals_, [&](const auto& entry) {
+    const auto& [uuid, its_guest] = entry;
+    if (its_guest != guest) return false;
+    const uint64_t instance = notes_.arrival(uuid);
+    // A later move, of another guest with that UUID, may have replaced the note.
+    if (instance == 0 || notes_.arrivals()[uuid] != guest) return true;
+    if (guests_.domain(uuid) && guests_.domain(uuid)->instance() == instance) return false;
+    if (record && (record->instance() == instance ||
+                   (record->has_move() && record->move().destination() == self_.host))) {
+      return false;
+    }
+    notes_.set_arrival(uuid, 0);
+    return true;
+  });
+}
+
 // For a domain whose arrival the ledger awaits. If it has never run and cannot, this ends it and
 // returns why, which may be an empty text. Otherwise `arrival` says what else is known.
 Task<std::optional<std::string>> DomainReconciler::end_if_never_ran(

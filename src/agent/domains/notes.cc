@@ -140,15 +140,28 @@ uint64_t DomainNotes::arrival(const std::string& uuid) const {
   return instance_in(permits_dir_ / (uuid + ".arrival"));
 }
 
-void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant) const {
+void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant,
+                              const std::string& guest) const {
   const Path file = permits_dir_ / (uuid + ".arrival");
   fs::remove(permits_dir_ / (uuid + ".vacant"));
   if (is_vacant) replace_unsynced_file(permits_dir_ / (uuid + ".vacant"), std::to_string(instance));
   fs::remove(permits_dir_ / (uuid + ".finishing"));  // which an arrival writes before Finish
-  if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
+  fs::remove(permits_dir_ / (uuid + ".ended"));      // which libvirt's hook writes
+  if (instance != 0) return replace_unsynced_file(file, fmt::format("{} {}", instance, guest));
   fs::remove(file);
   fs::remove(permits_dir_ / (uuid + ".resumable"));
   fs::remove(permits_dir_ / (uuid + ".unfinished"));
+}
+
+std::map<std::string, std::string> DomainNotes::arrivals() const {
+  std::map<std::string, std::string> guests;
+  for (const auto& entry : fs::directory_iterator(permits_dir_)) {
+    if (entry.path().extension() != ".arrival") continue;
+    std::string instance, guest;
+    std::ifstream(entry.path()) >> instance >> guest;
+    if (is_name(guest)) guests[entry.path().stem()] = guest;
+  }
+  return guests;
 }
 
 bool DomainNotes::was_vacant(const std::string& uuid, uint64_t instance) const {

@@ -63,7 +63,9 @@ class DomainNotes {
   // The last instance that a move has brought in this boot, or 0. There need be no note. Only this
   // shows that an instance without a note is Gangway's to define or to destroy.
   uint64_t arrival(const std::string& uuid) const;
-  void set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant = false) const;
+  void set_arrival(const std::string& uuid, uint64_t instance, bool is_vacant = false,
+                   const std::string& guest = "") const;
+  std::map<std::string, std::string> arrivals() const;  // their guests, by UUID
   // Whether this host had no definition of the domain as that instance came.
   bool was_vacant(const std::string& uuid, uint64_t instance) const;
   // For an arrival that has ended: whether anybody could have resumed it, if the daemon was down.

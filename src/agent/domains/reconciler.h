@@ -38,6 +38,8 @@ class DomainReconciler {
   Task<std::string> why_uuid_is_taken(proto::GuestRecord record);
   // The guests whose definitions may have gone, and have no notice of that yet.
   const std::multiset<std::string>& undefining() const { return undefining_; }
+  // The guests of the notes of arrival that an earlier daemon has left, by UUID.
+  const std::map<std::string, std::string>& left_arrivals() const { return left_arrivals_; }
 
  private:
   Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
@@ -48,6 +50,7 @@ class DomainReconciler {
   Task<std::optional<std::string>> end_if_never_ran(const proto::GuestRecord& record,
                                                     std::shared_ptr<guest::LocalGuest> own,
                                                     move::ArrivalNote& arrival);
+  void forget_left_arrivals(const std::string& guest, const Record& record);
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
@@ -69,6 +72,7 @@ class DomainReconciler {
   const ledger::Self& self_ = ledger_.self();
   LocalGuests& guests_;
   std::multiset<std::string> undefining_;
+  std::map<std::string, std::string> left_arrivals_ = notes_.arrivals();
 };
 
 }  // namespace gangway::agent

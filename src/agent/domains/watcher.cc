@@ -38,6 +38,9 @@ Task<> DomainWatcher::run() {
       for (const auto& [uuid, note] : std::map(notes_.all())) {
         if (!guests_.domain(uuid)) reconcile_soon_(note.guest());
       }
+      for (const auto& [uuid, guest] : std::map(reconciler_.left_arrivals())) {
+        if (!guests_.domain(uuid)) reconcile_soon_(guest);
+      }
     }
     const auto error = co_await try_await(look());
     if (std::exchange(failing, error.has_value()) == failing) continue;
@@ -230,7 +233,8 @@ Task<> DomainWatcher::mark_outdated(std::shared_ptr<guest::LocalGuest> instance,
 Task<> DomainWatcher::take_up(std::string uuid) {
   const Semaphore::Permit permit = co_await taking_up_.acquire();
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
-  if (!found || found->in_transit || guests_.domain(uuid)) co_return;
+  if (!found || guests_.domain(uuid)) co_return;
+  if (found->in_transit) co_return co_await abandoned_.look_at(*found, seen_[uuid].arriving);
   seen_[uuid].next_look = now() + kReadInterval;
   const proto::LibvirtDomain& domain = found->definition.libvirt();
   // A domain that has had to take its unique name keeps it, even if the plain one is free now.

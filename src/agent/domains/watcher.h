@@ -1,27 +1,29 @@
 #pragma once
 
+#include "agent/domains/abandoned.h"
 #include "agent/domains/change_marks.h"
 #include "agent/domains/reconciler.h"
 
 namespace gangway::agent {
 
 // Makes the ledger agree with libvirt: it notices the domains that others start, stop, change or
-// bring here. It changes only records, and leaves the rest to `reconcile_soon`. It asks libvirt
-// again and again, since events are lost whenever either daemon restarts, and a snapshot has none.
-// It asks at once when libvirt's files change. Loop only.
+// bring here. It changes only records, marks and abandoned copies, and leaves the rest to
+// `reconcile_soon`. It asks libvirt again and again, since events are lost whenever either daemon
+// restarts, and a snapshot has none. It asks at once when libvirt's files change. Loop only.
 class DomainWatcher {
  public:
   using ReconcileSoon = std::function<void(const std::string& guest)>;
 
-  DomainWatcher(Libvirt& libvirt, const DomainNotes& notes, const DomainReconciler& reconciler,
-                ledger::FencedLedgerClient& ledger, LocalGuests& guests,
-                ReconcileSoon reconcile_soon)
+  DomainWatcher(Libvirt& libvirt, const DomainNotes& notes, DomainNotices& notices,
+                const DomainReconciler& reconciler, ledger::FencedLedgerClient& ledger,
+                LocalGuests& guests, ReconcileSoon reconcile_soon)
       : libvirt_(libvirt),
         notes_(notes),
         reconciler_(reconciler),
         ledger_(ledger),
         guests_(guests),
-        reconcile_soon_(std::move(reconcile_soon)) {}
+        reconcile_soon_(std::move(reconcile_soon)),
+        abandoned_(libvirt, notices, ledger) {}
 
   Task<> run();  // never returns
 
@@ -56,6 +58,7 @@ class DomainWatcher {
     std::string obstacle;  // in the last reading
     std::string last_error;
     guest::DomainHost::Listed::Motion motion{};
+    AbandonedCopies::Wait arriving;
   };
 
   Task<> notice_changes();
@@ -82,6 +85,7 @@ class DomainWatcher {
   ledger::FencedLedgerClient& ledger_;
   LocalGuests& guests_;
   const ReconcileSoon reconcile_soon_;
+  AbandonedCopies abandoned_;
   ChangeMarks marks_{libvirt_, guests_};
   Semaphore taking_up_;               // in the store, one host's take-ups would only conflict
   bool is_guarded_ = true;            // run() finds out before it describes any domain

@@ -18,7 +18,7 @@ constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
 // libvirt also says "stopped" after a start that has failed, and of the spare copy of a move, which
 // has no permit. Neither is a stop of the guest. For the end of an arriving copy, see
-// DomainNotes::was_resumable().
+// DomainNotes::was_resumable(). Once that has ended, the next start is not a move's.
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
 # It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot,
@@ -33,9 +33,11 @@ prepare)
 {2} ;;
 started)
     rm -f "$permit.starting" "$permit.migrated"
-    [ -e "$note" ] || [ -e "$permit.arrival" ] || {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
+    [ -e "$note" ] || {{ [ -e "$permit.arrival" ] && [ ! -e "$permit.ended" ]; }} ||
+        {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
+    [ -e "$permit.arrival" ] && touch "$permit.ended"
     if [ -e "$permit.finishing" ]; then
         status="/run/libvirt/qemu/$1.xml"
         if grep -qs "^<domstatus .*reason='migration'" "$status" && ! grep -qs "async='migration out'" "$status"

@@ -176,6 +176,19 @@ class Host final : public DomainHost {
     return !!status.select_node("domstatus/job[@phase='confirm3']");
   }
 
+  bool awaits_migration(const proto::LibvirtDomain& domain) override {
+    return libvirt::awaits_migration(domain.name());
+  }
+
+  bool end_if_awaits_migration(const proto::LibvirtDomain& domain) override {
+    return connection_.call("ending an abandoned copy", domain.uuid(), [=](virConnectPtr to) {
+      const DomainHandle copy = get_domain(to, domain.uuid());
+      if (!libvirt::awaits_migration(virDomainGetName(copy.get()))) return false;
+      check(virDomainDestroy(copy.get()));
+      return true;
+    });
+  }
+
   uint64_t stamp_of(const std::string& uuid) override {
     return connection_.call("looking for a definition", uuid, [=](virConnectPtr to) {
       const DomainHandle domain = find_domain(to, uuid);

@@ -125,4 +125,13 @@ bool has_lasting_job(const std::string& name) {
          "none";
 }
 
+// libvirt writes the next phase into this file before it resumes the domain.
+bool awaits_migration(const std::string& name) {
+  pugi::xml_document status;
+  status.load_file((Path(kStateDirectory) / (name + ".xml")).c_str());
+  return !!status.select_node(
+      "domstatus[@state='paused'][@reason='migration']/job[@async='migration "
+      "in'][@phase='prepare']");
+}
+
 }  // namespace gangway::guest::libvirt

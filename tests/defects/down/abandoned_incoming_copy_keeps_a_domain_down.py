@@ -1,7 +1,6 @@
 """A host loses power while another prepares for a `virsh migrate` from it. libvirt keeps the empty,
-paused QEMU there, and the domain is not restarted until somebody destroys that."""
+paused QEMU there, which must not keep the domain from being restarted."""
 
-# Open: Gangway does not tell that QEMU from one whose migration may yet finish.
 # Breaks: C4 H4
 
 import subprocess

@@ -2,8 +2,6 @@
 daemon must remove the note of arrival, which hides a later `virsh migrate` from libvirt's hook.
 """
 
-# Open: the note of arrival stays if the daemon was down when its move's copy ended.
-
 from harness import wait_for
 from small import A, B, B2, run, soon
 

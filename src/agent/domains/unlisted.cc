@@ -48,7 +48,11 @@ Task<UnlistedDomains::Record> UnlistedDomains::list(std::string guest, Record re
 Task<> UnlistedDomains::list_unseen(std::string guest, Record& record) {
   const auto [uuid, unique] = unseen_.at(guest);
   const bool is_marked = co_await blocking().run([&] { return notes_.unseen().contains(uuid); });
-  if (is_marked && co_await report(guest, uuid, Restart::UNSEEN, record) && record) {
+  const uint64_t deletion = ledger::id_of_deletion(uuid);
+  if (is_marked && co_await ledger_.unfenced().has_leftover(deletion)) {
+    co_await blocking().run([&] { notes_.clear_unseen(uuid); });
+    spawn("tidying the store", ledger_.unfenced().remove_leftover(deletion));
+  } else if (is_marked && co_await report(guest, uuid, Restart::UNSEEN, record) && record) {
     if (record->definition().libvirt().uuid() != uuid && guest != unique) {
       unseen_[unique] = {uuid, unique};
       reconcile_soon_(unique);

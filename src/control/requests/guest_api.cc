@@ -174,7 +174,8 @@ ledger::Effect deletion_of(const ClusterView& cluster, const proto::GuestRecord&
   if (guest.definition().has_libvirt() && cluster.racks.unreachable(guest.owner()) &&
       (guest.state() == State::RUNNING || guest.state() == State::FOUND) && !guest.has_move() &&
       !guest.has_uncommitted()) {
-    return ledger::give_up_domain(guest, "it was deleted", unix_ms());
+    return ledger::with_note_of_deletion(ledger::give_up_domain(guest, "it was deleted", unix_ms()),
+                                         guest);
   }
   if (guest.definition().has_libvirt() && !ledger::is_down(guest) &&
       guest.state() != State::DELETING && guest.restart().failure().empty()) {
@@ -182,7 +183,7 @@ ledger::Effect deletion_of(const ClusterView& cluster, const proto::GuestRecord&
                 "{} is libvirt's. Stop it with virsh on {}, and it will leave the list",
                 guest.definition().name(), guest.owner());
   }
-  return ledger::begin_delete(guest, unix_ms());
+  return ledger::with_note_of_deletion(ledger::begin_delete(guest, unix_ms()), guest);
 }
 
 constexpr Duration kUsualArrival = 3s;  // from a domain's handover until it is reported to run

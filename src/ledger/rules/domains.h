@@ -20,6 +20,12 @@ std::string saved_domain_key(std::string_view guest);
 // A proto::Leftover's name in Ledger::leftovers.
 std::string leftover_name(std::string_view host, uint64_t first_instance);
 
+// A host that was lost before it had a note of a domain knows only its UUID, and would have it
+// listed and started again. So an administrator's deletion leaves a proto::Leftover for that host,
+// with this in place of the first instance.
+uint64_t id_of_deletion(std::string_view uuid);
+Effect with_note_of_deletion(Effect deletion, const proto::GuestRecord& guest);
+
 // `guest` is null if there is no record. Throws like apply().
 Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change,
                const RequestContext& in);

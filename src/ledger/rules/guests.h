@@ -29,6 +29,7 @@ struct Effect {
   std::optional<std::string> saved_domain;  // goes with a new record; see ledger/rules/domains.h
   std::string former_owner;  // of a domain that the new record has elsewhere; see proto::Leftover
   std::string withdrawn_leftover;  // the name of a proto::Leftover whose definition is needed
+  std::string new_leftover;        // the name of one that is to be written
 
   bool empty() const { return !guest && !remove && !move; }
 };

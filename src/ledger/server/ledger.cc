@@ -78,12 +78,14 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   if (effect.remove) guests.erase(to, guest, revision);
   if (effect.saved_domain || effect.remove)
     to.writes[saved_domain_key(guest)] = effect.saved_domain;
+  proto::Leftover leftover;
+  leftover.set_exists(true);
+  if (!effect.new_leftover.empty())
+    to.writes[leftovers.key(effect.new_leftover)] = leftover.SerializeAsString();
   if (!effect.former_owner.empty()) {
     const auto key_for = [&](const std::string& host) {
       return leftovers.key(leftover_name(host, effect.guest->first_instance()));
     };
-    proto::Leftover leftover;
-    leftover.set_exists(true);
     to.writes[key_for(effect.former_owner)] = leftover.SerializeAsString();
     to.writes[key_for(effect.guest->owner())] = std::nullopt;
   }

@@ -68,12 +68,11 @@ void lose_power(Machine& machine) {
     qemu.alive = qemu.running = false;
     Domain& domain = domains().at(qemu.uuid);
     if (domain.qemu != &qemu && !qemu.hold) continue;
-    // A suspended domain that is started again runs.
-    domain.excused |= domain.wish == Wish::kSuspended;
+    domain.may_be_booted |= domain.wish == Wish::kSuspended;
     if (domain.managed) domain.wish = Wish::kStopped;
   }
-  // So does one whose arriving copy had just ended with its daemon, or been refused, since nobody
-  // is left to say so.
+  // A suspended domain is also lost if its arriving copy had just ended with its daemon, or been
+  // refused, since nobody is left to say so.
   for (const Qemu& qemu : qemus()) {
     if (qemu.machine != &machine || !qemu.hold) continue;
     Domain& domain = domains().at(qemu.uuid);
@@ -81,7 +80,7 @@ void lose_power(Machine& machine) {
       const bool is_bound_here = (qemu.arriving && record.move().destination() == machine.name) ||
                                  (record.owner() == machine.name && record.has_uncommitted() &&
                                   (qemu.arriving || record.uncommitted().awaits_arrival()));
-      domain.excused |= is_bound_here && domain.wish == Wish::kSuspended;
+      domain.may_be_booted |= is_bound_here && domain.wish == Wish::kSuspended;
     }
   }
   for (const auto& [what, since] : unreported) {

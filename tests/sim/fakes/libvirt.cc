@@ -194,7 +194,7 @@ class Host : public guest::DomainHost {
             uint64_t) override {
     require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
     if (active_on(machine_, uuid) != nullptr) return;
-    const Domain& domain = domains().at(uuid);
+    Domain& domain = domains().at(uuid);
     require(!domain.managed, "{} is restarted behind its manager's back", domain.name);
     if (saved.xml().empty() && (from == From::kSaved || !definitions().contains(uuid)))
       throw Error(Error::kCorrupt, "its XML cannot be parsed");
@@ -204,6 +204,17 @@ class Host : public guest::DomainHost {
     }
     note(domain.qemu->machine == &machine_ ? "a domain was restarted on its own host"
                                            : "a domain was restarted elsewhere");
+    for (const Qemu& other : qemus()) {
+      require(domain.excused || other.uuid != uuid || !other.alive || other.hold ||
+                  other.arriving || other.running || &other != domain.qemu ||
+                  domain.wish != Domain::Wish::kSuspended,
+              "promise 2: {} is suspended on {} and starts on {}", domain.name, other.machine->name,
+              machine_.name);
+    }
+    if (std::exchange(domain.may_be_booted, false) && domain.wish == Domain::Wish::kSuspended) {
+      note("a suspended domain was lost and booted");
+      domain.wish = Domain::Wish::kRunning;
+    }
     boot_domain(machine_, uuid);
   }
   void label(const std::string&, const proto::LabelDomain&) override {}

@@ -25,6 +25,8 @@ struct Domain {
   Qemu* qemu = nullptr;  // the last that was the guest
   // Its host lost power before any daemon could report what the administrator had done.
   bool excused = false;
+  // It was suspended, and a copy of it has lost power. If it is booted, it is to run.
+  bool may_be_booted = false;
   // Others moved it back to a host that had not yet removed its old definition.
   bool may_lose_autostart = false;
   bool is_evacuated = false;  // out of the ledger's sight, which has yet to follow it

@@ -100,9 +100,9 @@ class DomainHost {
   // Either file guards the domain. It is empty if there is no such place.
   virtual Path spare_guards_dir() const { return {}; }
   // Makes libvirt refuse to start any domain whose UUID names a file in `guarded` but none in
-  // `permitted`. While one that has both is stopped or migrated away, there is also UUID.stopped in
-  // `guarded`; after a migration, UUID.migrated in `permitted` too. While one runs that was started
-  // without either, there is UUID.runs in `guarded`. This costs little if the guard is in place.
+  // `permitted`. While a guarded one is stopped or migrated away, there is also UUID.stopped in
+  // `guarded`; after a migration, UUID.migrated in `permitted` too. Each start but a move's makes
+  // UUID.runs in `guarded`, and the stop removes it. This costs little if the guard is in place.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 
   // Call it once, before any instance is adopted. It undoes what moves have done to this host, if

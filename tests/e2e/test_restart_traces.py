@@ -132,3 +132,35 @@ def test_a_deleted_domain_is_not_started_though_its_host_was_lost_before_it_had_
     lab.command("undo")
     wait_for(lambda: not note.with_suffix(".runs").exists())
     assert "web" not in lab.vms() and not hosts_running(fleet, "web")
+
+
+def test_a_domain_that_is_started_again_is_kept_if_its_host_is_lost_between_its_records(lab):
+    fleet = start_fleet(lab, (1, 2))
+    domain = fleet.start(A, "web")
+    fleet.wait_until_listed({"web": A})
+    note = lab.layout.host(A).libvirt / "etc/gangway" / domain.UUIDString()
+    wait_for(note.with_suffix(".stamp").exists)
+    lab.gangway("cordon", "r02")
+    lab.command("strike", "pause", A)
+    domain.destroy()
+    domain.create()
+    assert note.with_suffix(".runs").exists()
+    lab.command("undo", "pause")
+    wait_for(lambda: not note.exists() or not note.with_suffix(".runs").exists())
+    fleet.cut_power(A)
+    lab.command("undo")
+    wait_for(lambda: hosts_running(fleet, "web") == [A])
+
+
+def test_a_stop_is_noted_though_the_domain_ran_without_a_permit(lab):
+    fleet = start_fleet(lab, (1, 2))
+    domain = fleet.start(A, "web")
+    fleet.wait_until_listed({"web": A})
+    lab.command("strike", "kill", A)
+    shutil.rmtree(lab.layout.host(A).run_dir / "permitted-domains")
+    domain.destroy()
+    lab.gangway("cordon", "r02")
+    fleet.cut_power(A)
+    lab.command("undo")
+    wait_for(lambda: "web" not in lab.vms() or hosts_running(fleet, "web"))
+    assert not hosts_running(fleet, "web")

@@ -76,18 +76,18 @@ Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permi
     if (permit == Permit::kWithdraw) fs::remove(permits_dir_ / uuid);
     replace_file(notes_dir_ / uuid, note.SerializeAsString());
     write_spare(uuid, note);
-    clear_unseen(uuid);
+    if (!note.given_up()) clear_unseen(uuid);  // or the note is about an earlier start
   });
   notes_[uuid] = std::move(note);
 }
 
-Task<> DomainNotes::erase(std::string uuid) {
+Task<> DomainNotes::erase(std::string uuid, bool stays_unseen) {
   co_await blocking().run([&] {
+    if (!stays_unseen) clear_unseen(uuid);
     if (!spares_dir_.empty() && fs::remove(spares_dir_ / uuid)) sync_directory(spares_dir_);
     if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
     fs::remove(permits_dir_ / (uuid + ".migrated"));
-    clear_unseen(uuid);
     fs::remove(notes_dir_ / (uuid + ".stamp"));
     fs::remove(notes_dir_ / (uuid + ".stopped"));
   });

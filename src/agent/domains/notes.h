@@ -32,7 +32,8 @@ class DomainNotes {
 
   enum class Permit { kGive, kLeave, kWithdraw };
   Task<> write(std::string uuid, proto::DomainNote note, Permit permit);
-  Task<> erase(std::string uuid);
+  // With `stays_unseen`, a start since the note was written still counts: see unseen().
+  Task<> erase(std::string uuid, bool stays_unseen = false);
 
   // The calls below are for files beside a note. They block, and any thread may call.
 
@@ -55,8 +56,8 @@ class DomainNotes {
   // Whether it has stopped because others migrated it, in this boot.
   bool was_migrated(const std::string& uuid) const;
 
-  // The domains that libvirt has started, and has not stopped, and that have had no note since.
-  // That survives a loss of power.
+  // The domains that libvirt has started, and has not stopped, and that have not been taken
+  // up since. That survives a loss of power.
   std::set<std::string> unseen() const;
   void clear_unseen(const std::string& uuid) const;
 

@@ -45,9 +45,17 @@ Task<UnlistedDomains::Record> UnlistedDomains::list(std::string guest, Record re
   co_return record;
 }
 
+void UnlistedDomains::on_note_erased(const std::string& uuid) {
+  for (const auto& [guest, unseen] : unseen_) {
+    if (unseen.uuid == uuid) reconcile_soon_(guest);
+  }
+}
+
 Task<> UnlistedDomains::list_unseen(std::string guest, Record& record) {
   const auto [uuid, unique] = unseen_.at(guest);
   const bool is_marked = co_await blocking().run([&] { return notes_.unseen().contains(uuid); });
+  // The fate of that note decides whether the start still counts.
+  if (is_marked && notes_.find(uuid) != nullptr) co_return;
   const uint64_t deletion = ledger::id_of_deletion(uuid);
   if (is_marked && co_await ledger_.unfenced().has_leftover(deletion)) {
     co_await blocking().run([&] { notes_.clear_unseen(uuid); });

@@ -25,6 +25,7 @@ class UnlistedDomains {
 
   // The caller holds the guest's lock. Returns the record as it stands afterwards.
   Task<Record> list(std::string guest, Record record);
+  void on_note_erased(const std::string& uuid);
 
  private:
   struct Unseen {

@@ -129,7 +129,9 @@ Task<> DomainWatcher::look() {
   for (const std::string& uuid : active) {
     Seen& seen = seen_[uuid];
     const auto instance = guests_.domain(uuid);
-    const bool is_due = now() >= seen.next_look || (instance && instance->is_leaving());
+    if (instance) seen.hurry_until = now() + kReadInterval;
+    const bool is_due =
+        now() >= seen.next_look || (instance ? instance->is_leaving() : now() < seen.hurry_until);
     if (is_due) start_look(uuid);
   }
   co_await note_stops(active, running_before);

@@ -48,6 +48,7 @@ class DomainWatcher {
  private:
   struct Seen {
     Time next_look;
+    Time hurry_until;  // if it has no instance by then, others have just stopped and started it
     bool looking = false;
     bool is_unpublished = false;  // it has changed, and not even a mark says so
     uint64_t instance = 0;        // these two are what the ledger was last known to have

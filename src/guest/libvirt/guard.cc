@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/error.h"
+#include "guest/libvirt/hold.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -16,9 +17,11 @@ constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
 constexpr char kSpareFile[] = "/etc/libvirt/hooks/qemu.d/gangway-spare";
 constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
-// libvirt also says "stopped" after a start that has failed, and of the spare copy of a move, which
-// has no permit. Neither is a stop of the guest. For the end of an arriving copy, see
-// DomainNotes::was_resumable(). Once that has ended, the next start is not a move's.
+// libvirt also says "stopped" after a start that has failed or been refused, and of a spare copy
+// that Gangway ends: see Hold::note_end_of_spare(). Neither is a stop of the guest. A guest may run
+// without a permit, if its daemon died in a hold or run_dir has been emptied. For the end of an
+// arriving copy, see DomainNotes::was_resumable(). Once that has ended, the next start is no
+// move's.
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
 # It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot,
@@ -26,30 +29,32 @@ constexpr char kGuardScript[] = R"(#!/bin/sh
 case "$2 $3" in "prepare begin" | "started begin" | "stopped end") ;; *) exit 0 ;; esac
 uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
 note='{0}'/"$uuid" permit='{1}'/"$uuid"
+spare='{3}'/"$uuid.spare" status="/run/libvirt/qemu/$1.xml"
 [ -n "$uuid" ] || exit 0
 case "$2" in
 prepare)
     [ -e "$note" ] && [ -e "$permit" ] && touch "$permit.starting"
 {2} ;;
 started)
-    rm -f "$permit.starting" "$permit.migrated"
-    [ -e "$note" ] || {{ [ -e "$permit.arrival" ] && [ ! -e "$permit.ended" ]; }} ||
+    rm -f "$permit.starting" "$permit.migrated" "$spare"
+    {{ [ -e "$permit.arrival" ] && [ ! -e "$permit.ended" ]; }} ||
         {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
     [ -e "$permit.arrival" ] && touch "$permit.ended"
     if [ -e "$permit.finishing" ]; then
-        status="/run/libvirt/qemu/$1.xml"
         if grep -qs "^<domstatus .*reason='migration'" "$status" && ! grep -qs "async='migration out'" "$status"
         then cp "$permit.arrival" "$permit.unfinished"
         else cp "$permit.arrival" "$permit.resumable"
         fi
     fi
-    [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
-        touch "$note.stopped" && sync "$note.stopped" '{0}'
-    [ -e "$permit" ] && grep -qs "^  <job .* phase='confirm3'" "/run/libvirt/qemu/$1.xml" && touch "$permit.migrated"
+    if [ -e "$permit" ] || {{ [ -e "$note" ] && [ ! -e "$spare" ] && grep -qs "^<domstatus .* pid='[1-9]" "$status"; }}
+    then
+        [ -e "$note" ] && [ ! -e "$permit.starting" ] && touch "$note.stopped" && sync "$note.stopped" '{0}'
+        grep -qs "^  <job .* phase='confirm3'" "$status" && touch "$permit.migrated"
+    fi
     [ -e "$note.runs" ] && rm -f "$note.runs" && sync '{0}'
-    rm -f "$permit.starting" ;;
+    rm -f "$permit.starting" "$spare" ;;
 esac
 exit 0
 )";
@@ -107,7 +112,7 @@ bool write_guard(const Path& guarded, const Path& permitted) {
   const std::string refusal = fmt::format(kRefusal, kSpareGuardsDir);
   keep_spare_hook(fmt::format(kSpareScript, guarded.string(), permitted.string(), refusal));
   const std::string script =
-      fmt::format(kGuardScript, guarded.string(), permitted.string(), refusal);
+      fmt::format(kGuardScript, guarded.string(), permitted.string(), refusal, kBesideLibvirt);
   // Each boot puts this copy in place of a hook that has gone, before libvirtd starts: see
   // packaging/gangway.tmpfiles.
   if (std::filesystem::exists(guarded)) keep_script(guarded / "hook.sh", script);

@@ -60,6 +60,10 @@ void Hold::write_copy() const try {
   remove_copy();
 }
 
+void Hold::note_end_of_spare() const {
+  std::ofstream{make_path_beside_libvirt(copy_.stem().string() + ".spare")};
+}
+
 void Hold::remove_copy() const {
   std::error_code ignored;
   if (read_copy(copy_, file_)) fs::remove(copy_, ignored);

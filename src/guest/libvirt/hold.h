@@ -46,6 +46,9 @@ class Hold {
   void write_copy() const;  // once the directory has the process
   void remove_copy() const;
 
+  // Tells libvirt's hook that the domain's coming end is not a stop of the guest.
+  void note_end_of_spare() const;
+
   bool exists() const { return std::filesystem::exists(file_); }
   auto began_at() const { return std::filesystem::last_write_time(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning || is_quiet_stop(); }

@@ -1,6 +1,4 @@
 // The DomainHost of a real libvirtd.
-#include <spdlog/spdlog.h>
-
 #include "guest/domain_host.h"
 #include "guest/libvirt/definition/change_marks.h"
 #include "guest/libvirt/definition/check_needs.h"
@@ -119,17 +117,6 @@ DomainHost::Listed::Motion motion_of(const DomainHandle& domain) {
     return Listed::kSuspended;
   return is_paused && reason == VIR_DOMAIN_PAUSED_IOERROR ? Listed::kDiskError
                                                           : Listed::kStopsForOtherReason;
-}
-
-// A mark that stays does no harm, since it names an instance that has ended.
-void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
-                      const std::string& uuid, uint64_t instance) {
-  try {
-    const pugi::xml_document xml = parse_xml(unpack_xml(saved));
-    remove_change_marks(written_disks(connection, xml.first_child()), uuid, instance);
-  } catch (const Error& error) {
-    spdlog::info("removing the marks of the domain {}: {}", uuid, error.what());
-  }
 }
 
 class Host final : public DomainHost {

@@ -271,7 +271,7 @@ void Libvirtd::note_stopped(const std::string& uuid, bool stopped) const {
   if (stopped && exists(guarded / uuid) && exists(permitted / uuid)) std::ofstream{file};
   if (!stopped) remove(permitted / (uuid + ".migrated"));
   if (stopped) remove(guarded / (uuid + ".runs"));
-  if (!stopped && !exists(guarded / uuid)) std::ofstream{guarded / (uuid + ".runs")};
+  if (!stopped) std::ofstream{guarded / (uuid + ".runs")};
 }
 
 void Libvirtd::note_migrated(const std::string& uuid) const {

@@ -1,10 +1,13 @@
 #include "guest/libvirt/definition/change_marks.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/error.h"
 #include "guest/libvirt/as_owner.h"
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/overlays.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -46,6 +49,17 @@ void write_change_marks(const std::set<Path>& disks, const std::string& uuid, ui
 
 void remove_change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {
   change_marks(disks, uuid, instance, remove_mark);
+}
+
+// A mark that stays does no harm, since it names an instance that has ended.
+void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
+                      const std::string& uuid, uint64_t instance) {
+  try {
+    const pugi::xml_document xml = parse_xml(unpack_xml(saved));
+    remove_change_marks(written_disks(connection, xml.first_child()), uuid, instance);
+  } catch (const Error& error) {
+    spdlog::info("removing the marks of the domain {}: {}", uuid, error.what());
+  }
 }
 
 void refuse_marked_disks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {

@@ -6,12 +6,17 @@
 #include <set>
 
 #include "base/file.h"
+#include "guest/libvirt/connection.h"
+#include "proto/domains.pb.h"
 
 namespace gangway::guest::libvirt {
 
 // These two throw if they fail for any disk, but try all of them.
 void write_change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance);
 void remove_change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance);
+// The same for the disks of `saved`, and it only logs a failure. It is for a Connection's call.
+void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
+                      const std::string& uuid, uint64_t instance);
 
 // Throws Error::kCorrupt if there is a mark beside any of the disks.
 void refuse_marked_disks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance);

@@ -1,0 +1,44 @@
+"""A source's daemon dies as its domain is paused for a move, and libvirt lets the guest run on. The
+administrator finishes the job with `virsh migrate`, to a host whose daemon is down too, and reboots
+the source. The domain must not be started there again.
+With `stop`, no other daemon is down, and the domain is destroyed: it must stay off.
+With `control`, the daemon dies with no move open."""
+
+# Breaks: A5 H1 H4
+
+import sys
+
+from harness import wait_for
+from small import A, B, MIGRATE, held_at, run, soon, start_drain, with_breakpoints
+
+
+def case(lab, fleet):
+    with_breakpoints(lab, "web")
+    domain = fleet.start(A, "web")
+    fleet.wait_until_listed({"web": A})
+    states = lambda: {host: copy.state for host, copy in fleet.copies("web").items()}
+    if "control" in sys.argv:
+        lab.command("strike", "kill", A)
+    else:
+        with held_at(lab, "web", "paused") as arrive:
+            start_drain(lab, "r01", "--detach")
+            arrive()
+            lab.command("strike", "kill", A)
+        lab.gangway("drains", "cancel")
+        wait_for(lambda: states() == {A: "running"} and domain.jobInfo()[0] == 0)
+        lab.gangway("uncordon", "r01")
+    if "stop" in sys.argv:
+        domain.destroy()
+    else:
+        lab.command("strike", "kill", B)
+        domain.migrateToURI3(fleet.uris[B], {}, MIGRATE)
+        wait_for(lambda: states() == {B: "running"})
+    # With no probe, nothing happens until the host is back.
+    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
+    fleet.cut_power(A)
+    lab.command("undo", "power-loss")
+    soon(lambda: states().get(A) == "running" or "web" not in lab.vms(), 90)
+    return states().get(A) == "running", f"its copies: {states()}"
+
+
+run(case)

@@ -9,8 +9,8 @@ namespace {
 using proto::AskGrant;
 
 constexpr Duration kFadesIn = 1s;
-// What a rack may hold, for each byte of a second's budget that nobody holds. So one rack holds at
-// most a half, or two thirds for its paused guests, and many racks still leave some.
+// What a rack may hold, for each byte that is not held and may be. So one rack holds at most a half
+// of those, or two thirds for its paused guests, and many racks still leave some.
 constexpr double kHeldPerFree = 1;
 constexpr double kHeldPerFreeInPause = 2;
 // These two are in seconds of the uplink. The first is the default limit of a pause.
@@ -42,12 +42,14 @@ void AskQueue::add(Ask ask, Time turn) {
 // In the order of their turns.
 std::vector<AskQueue::Head> AskQueue::heads_that_may_hold_more(double rate) const {
   std::vector<Head> heads;
+  const double free = kMostHeld * rate - held_;
+  if (held_ > 0 && free <= 0) return heads;
   for (const auto& [name, rack] : racks_) {
     for (const auto& waiting : rack.waiting) {
       if (waiting.empty()) continue;
       const auto& [turn, ask] = *waiting.begin();
       const double per_free = ask.urgency == AskGrant::PAUSED ? kHeldPerFreeInPause : kHeldPerFree;
-      if (!name.empty() && rack.held > 0 && rack.held >= per_free * (rate - held_)) continue;
+      if (!name.empty() && rack.held > 0 && rack.held >= per_free * free) continue;
       const double taken = rack.held + rack.charged;
       heads.push_back({turn, &ask, taken + rack.granted, taken + rack.granted_in_pauses});
     }

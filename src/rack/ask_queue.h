@@ -13,7 +13,8 @@ namespace gangway::rack {
 // Chooses which of the asks that wait for one direction of an uplink is granted next. A state
 // machine without I/O. Each rule counts only among the asks that the earlier ones have left:
 //
-// 1. Another rack may hold only a part of what is free, since it may never release it.
+// 1. Only kMostHeld may be held at once. Another rack may hold only a part of what is free of
+//    that, since it may never release it.
 // 2. A rack that has a paused guest goes first, unless it has lately had much for those.
 // 3. No rack gets over three times as much as another that is waiting, whatever it claims.
 // 4. A restore or a rebuild goes before a move whose guest runs, but leaves those a share.
@@ -23,6 +24,10 @@ namespace gangway::rack {
 // uplink's, in bytes a second.
 class AskQueue {
  public:
+  // Of a second's budget. The next leader keeps as much free, since it knows nothing of those
+  // bytes.
+  static constexpr double kMostHeld = 0.5;
+
   using Urgency = proto::AskGrant::Urgency;
   struct Ask {
     uint64_t id;

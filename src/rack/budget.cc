@@ -45,13 +45,21 @@ void Budget::set_cap(uint64_t bits_per_second, uint64_t reserve) {
   // A rack may have outgrown its cap. No drain starts there, but its hosts still need the ledger.
   rate_ =
       cap - std::max(least_reserve(cap), std::min<double>(reserve, cap - ledger::kLeastGranted));
+  if (room_left_until_) rate_ *= 1 - AskQueue::kMostHeld;
   // At a much lower rate, one grant at the old would take many seconds to make up for.
   tokens_ = std::max(tokens_, -rate_ * to_seconds(kWindow));
+}
+
+void Budget::leave_room_until(Time end) {
+  if (!std::exchange(room_left_until_, end + kWindow)) rate_ *= 1 - AskQueue::kMostHeld;
 }
 
 uint64_t Budget::largest_grant() const {
   return std::max<uint64_t>(rate_ * to_seconds(kGrantLength), kGrantOnThinCaps);
 }
+
+// An eighth is free even while another rack holds all that it may.
+uint64_t Budget::largest_call() const { return std::max<uint64_t>(rate_ / 8, kGrantOnThinCaps); }
 
 Budget::AskId Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
                           double priority, const std::string& rack) {
@@ -87,7 +95,8 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
 }
 
 Time Budget::next_chance(Time now) const {
-  if (rate_ == 0 || queue_.next(rate_) == nullptr) return Time::max();
+  if (rate_ == 0) return Time::max();
+  if (queue_.next(rate_) == nullptr) return room_left_until_.value_or(Time::max());
   if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / refill_rate()) + 1us);
   return spent_.empty() ? Time::max() : spent_.front().first;
 }
@@ -131,6 +140,10 @@ void Budget::advance(Time now) {
   tokens_ = std::min(tokens_ + refill_rate() * seconds, rate_ * to_seconds(kBurst));
   queue_.advance(now - refilled_);
   refilled_ = now;
+  if (room_left_until_ && now >= *room_left_until_) {
+    room_left_until_.reset();
+    rate_ /= 1 - AskQueue::kMostHeld;
+  }
   for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
     spent_bytes_ -= spent_.front().second;
   }

@@ -25,6 +25,8 @@ class Budget {
 
   // Nothing is granted until it is set. `reserve` is in bytes a second, and is never granted.
   void set_cap(uint64_t bits_per_second, uint64_t reserve = 0);
+  // Leaves room for all that an earlier leader may have granted, and that may cross until then.
+  void leave_room_until(Time end);
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0,
@@ -41,9 +43,12 @@ class Budget {
   void release(uint64_t bytes, Time now, const std::string& rack = "");
   // Reports bytes that crossed without a grant.
   void charge(uint64_t bytes, Time now, const std::string& rack = "");
+  // Adds to the total only: for bytes that the reserve or a grant has made room for.
+  void count(uint64_t bytes) { total_ += bytes; }
 
   double bytes_per_second() const { return rate_; }  // the cap, less the reserve
   uint64_t largest_grant() const;
+  uint64_t largest_call() const;             // a call to the ledger needs all of its grants at once
   uint64_t total() const { return total_; }  // granted and charged
 
  private:
@@ -52,6 +57,7 @@ class Budget {
   void spend(uint64_t bytes, Time now);
 
   double rate_ = 0;
+  std::optional<Time> room_left_until_;
   double tokens_ = 0;
   Time refilled_{};
   double idle_share_ = 1;  // a moving average

@@ -44,6 +44,7 @@ struct LedgerPacer::LeadersGrant {
     proto::ReleaseCall report;
     *report.mutable_extra() =
         to_proto({excess(used.out, asked.out), excess(used.in, granted.in())});
+    report.mutable_covered()->set_out(excess(std::min(used.out, asked.out), granted.out()));
     *report.mutable_granted() = std::exchange(granted, {});
     leader->tell(report);
   }
@@ -65,7 +66,12 @@ Task<LedgerPacer::Grant> LedgerPacer::acquire(Ask ask) {
   for (Time next_ask{}; ask.is_wanted();) {
     if (asked && asked->is_granted()) {
       const uint64_t cut = std::min(excess(asked->asked.in, asked->granted.in()), ask.spare);
-      grant = Grant{cut, std::bind_front(&LeadersGrant::release, std::exchange(asked, nullptr))};
+      const uint64_t out = asked->granted.out();
+      grant = Grant{.cut = cut,
+                    .pace = out < asked->asked.out ? out : 0,
+                    .holds = [leader = asked->leader] { return leader->is_open(); },
+                    .release = std::bind_front(&LeadersGrant::release, asked)};
+      asked = nullptr;
       break;
     }
     if (asked && asked->answered) {
@@ -110,7 +116,7 @@ std::shared_ptr<LedgerPacer::LeadersGrant> LedgerPacer::ask_leader(
   return grant;
 }
 
-// A request cannot be cut. One that is larger than the share takes all of it, for several seconds.
+// A request cannot be cut. One that is larger than the share takes all of it, and is slow.
 std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
   for (; !spent_.empty() && spent_.begin()->first <= now(); spent_.erase(spent_.begin()))
     share_in_use_ -= spent_.begin()->second;
@@ -120,15 +126,16 @@ std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
   if (room < std::min(std::max(cost.out, excess(cost.in, ask.spare)), limit)) return std::nullopt;
   const uint64_t taken = std::min(std::max(cost.out, cost.in), room);
   share_in_use_ += taken;
-  const auto release = [this, taken, limit](CallBytes used) {
+  const auto release = [this, taken](CallBytes used) {
     const uint64_t bytes = std::max(used.out, used.in);
     share_in_use_ -= excess(taken, bytes);
-    const Duration length = std::max(kWindow, from_seconds(static_cast<double>(bytes) / limit));
-    spent_.emplace(now() + length, std::min(taken, bytes));
+    spent_.emplace(now() + kWindow, std::min(taken, bytes));
     if (!waiting_for_share_.empty()) waiting_for_share_.begin()->second->notify();
     charge(used);  // the leader reports all that crosses its uplink
   };
-  return Grant{.cut = std::min(excess(cost.in, taken), ask.spare), .release = release};
+  return Grant{.cut = std::min(excess(cost.in, taken), ask.spare),
+               .pace = cost.out > taken ? taken : 0,
+               .release = release};
 }
 
 void LedgerPacer::leave_queue(Turn turn) {

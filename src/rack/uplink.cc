@@ -30,6 +30,10 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
       begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
   // A budget keeps a third of so low a cap in reserve.
   for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
+  if (!vacant_since) return;
+  // A host that is cut off tells nobody what waits in its sockets, but its connections fail.
+  for (Budget& budget : budgets_)
+    budget.leave_room_until(begins_ + network.failure_timeout() * 9 / 8);
 }
 
 Task<> Uplink::run() {
@@ -317,25 +321,19 @@ Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gat
   proto::CallBytes& held = *call.held.mutable_granted();
   held.set_out(co_await take_for_call(kOut, bytes.out(), request.urgent(), asker));
   if (call.abandoned) co_return;
-  // A larger reply comes in pieces.
-  const uint64_t in = std::min<uint64_t>(bytes.in(), budgets_[kIn].bytes_per_second() / 2);
-  held.set_in(co_await take_for_call(kIn, in, request.urgent(), asker));
+  held.set_in(co_await take_for_call(kIn, bytes.in(), request.urgent(), asker));
 }
 
-// Returns the bytes that are left to be released. A request that is too large to fit in the budget
-// at once is paid for over several seconds.
+// It may grant less. The host then sends its request slowly, or has the reply come in pieces.
 Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes, bool urgent,
                                      net::ConnectionPtr asker) {
   const auto urgency = urgent ? proto::AskGrant::PAUSED : proto::AskGrant::CATCHING_UP;
-  bytes = std::min<uint64_t>(bytes, net::kMaxMessageBytes);
+  const auto wanted = [&] { return std::min(bytes, budgets_[direction].largest_call()); };
   uint64_t held = 0;
-  while (bytes > 0) {
-    if (held > budgets_[direction].bytes_per_second() / 2)
-      release_of_call(direction, std::exchange(held, 0), account_of(asker));
-    const uint64_t more = (co_await take(direction, bytes, urgency)).bytes();
+  while (held < wanted()) {
+    const uint64_t more = (co_await take(direction, wanted() - held, urgency)).bytes();
     account_of(asker).of_calls[direction] += more;
     held += more;
-    bytes -= more;
   }
   co_return held;
 }
@@ -345,6 +343,8 @@ void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr&
   release_of_call(kIn, report.granted().in(), account_of(asker));
   charge(kOut, report.extra().out());
   charge(kIn, report.extra().in());
+  budgets_[kOut].count(std::min(report.covered().out(), kMaxChargeBytes));
+  budgets_[kIn].count(std::min(report.covered().in(), kMaxChargeBytes));
 }
 
 void Uplink::release_of_call(Direction direction, uint64_t bytes, Account& account) {

@@ -29,6 +29,10 @@ class CallPacer {
   };
   struct Grant {
     uint64_t cut = 0;  // by how much the reply must be cut
+    // Unless it is 0, the request is larger than the grant. No more than so many of its bytes may
+    // leave in any second, and none once the grant no longer holds.
+    uint64_t pace = 0;
+    std::function<bool()> holds = [] { return true; };
     // Call it once, with the bytes that have crossed.
     std::function<void(CallBytes)> release = [](CallBytes) {};
   };

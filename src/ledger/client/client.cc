@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/client/slow_request.h"
 #include "ledger/rules/reserve.h"
 #include "net/parse.h"
 
@@ -93,6 +94,17 @@ Task<CallPacer::Grant> Client::await_grant(std::shared_ptr<Try> attempt,
   co_return co_await pacer->acquire(ask);
 }
 
+Task<net::ConnectionPtr> Client::shared_connection(size_t control_host) {
+  net::ConnectionPtr connection;
+  ++dialling_[control_host];
+  const auto unreachable =
+      co_await try_await(network_.shared("", addresses_[control_host]), connection);
+  --dialling_[control_host];
+  if (unreachable) throw Error(*unreachable);
+  connections_[control_host] = connection;
+  co_return connection;
+}
+
 template <typename Reply, typename Request>
 Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try> attempt,
                                            size_t control_host, Time deadline) {
@@ -103,17 +115,18 @@ Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try>
   terms.set_max_reply_bytes(terms.max_reply_bytes() - grant->cut);
   CallBytes used;
   net::WithPayload<Reply> answer;
+  net::ConnectionPtr connection;
+  const bool is_slow = grant->pace != 0;  // so no other call may wait behind it
   const auto exchange = [&]() -> Task<> {
     if (attempt->over) throw Error(Error::kUnknown, "its grant came too late");
-    const size_t handshake = handshake_bytes(control_host);
+    const size_t handshake = is_slow ? kHandshakeBytes : handshake_bytes(control_host);
     used = {handshake, handshake};
-    net::ConnectionPtr connection;
-    ++dialling_[control_host];
-    const auto unreachable =
-        co_await try_await(network_.shared("", addresses_[control_host]), connection);
-    --dialling_[control_host];
-    if (unreachable) throw Error(*unreachable);
-    connections_[control_host] = connection;
+    if (is_slow) {
+      connection = co_await network_.dial("", addresses_[control_host]);
+      connection->pace_with(std::make_shared<SlowRequest>(*grant));
+    } else {
+      connection = co_await shared_connection(control_host);
+    }
     if (now() >= deadline) throw Error(Error::kUnknown, "connecting took too long");
     used = attempt->cost(handshake, terms.max_reply_bytes());  // a reply may still come
     const Buffer payload = Buffer::copy_of(as_bytes(terms.SerializeAsString()));
@@ -121,6 +134,7 @@ Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try>
     used = attempt->cost(handshake, answer.body.ByteSizeLong() + answer.payload.size());
   };
   const auto error = co_await try_await(exchange());
+  if (is_slow && connection) connection->close("its call has ended");
   grant->release(used);
   if (error) throw Error(*error);
   co_return answer;
@@ -142,7 +156,10 @@ Task<std::pair<Reply, proto::StoreStamp>> Client::try_call(const Request& reques
   };
   Answer answer;
   const size_t first = hedge_.preferred();
-  const auto error = co_await try_await(hedge_.ask<Answer>(slow, timeout, ask), answer);
+  const Duration sending =
+      SlowRequest::time_for(attempt->cost(kHandshakeBytes, 0).out, *attempt->first_grant);
+  const auto error =
+      co_await try_await(hedge_.ask<Answer>(sending + slow, sending + timeout, ask), answer);
   attempt->over = true;
   if (const auto unused = std::exchange(attempt->first_grant, std::nullopt)) unused->release({});
   if (error && error->kind() == Error::kUnknown) prefer_unasked(*attempt, first);

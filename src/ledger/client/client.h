@@ -25,7 +25,8 @@ namespace gangway::ledger {
 // cluster's, and counts as one that does not answer. So no caller needs a check of its own.
 //
 // Calls cross the rack's uplink, so each copy of one waits for a grant from `pacer`. A reply that
-// is larger than its grant comes in pieces, for each of which the call is made again.
+// is larger than its grant comes in pieces, for each of which the call is made again. Such a
+// request is sent slowly, and `timeout` counts from its end.
 class Client {
  public:
   using Urgent = ledger::Urgent;
@@ -85,6 +86,7 @@ class Client {
   // Without `control_host`, it is for the one that will be asked first.
   Task<CallPacer::Grant> await_grant(std::shared_ptr<Try> attempt,
                                      std::optional<size_t> control_host);
+  Task<net::ConnectionPtr> shared_connection(size_t control_host);
   size_t handshake_bytes(size_t control_host) const;
   void prefer_unasked(const Try& attempt, size_t first);
 

@@ -67,6 +67,15 @@ TEST_F(LedgerPacerTest, LongReplyComesInPiecesWithinTheShareAndOnlyOnce) {
   EXPECT_EQ(read(), assignments_.SerializeAsString());
 }
 
+TEST_F(LedgerPacerTest, LongRequestLeavesNoFasterThanTheShareAllows) {
+  assignments_.Clear();
+  client_.stored_gangs = [] { return std::set{std::string(2 * ledger::kHostShare + 1, 'g')}; };
+  const Time began = now();
+  read();
+  ASSERT_FALSE(sent_.empty());
+  EXPECT_GT(to_seconds(sent_.front().first - began), 2);
+}
+
 // As one that is cut off from the store does. It still answers check-ins, and so stays the first.
 TEST_F(LedgerPacerTest, ControlHostThatHoldsTheShareWithoutAnsweringIsPassedOver) {
   net::Network& silent = members_.join({"silent", net::Identity::Role::kControl});

@@ -124,6 +124,41 @@ TEST_F(UplinkTest, OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks) 
   run_until([&] { return told == 10 * kGrant; });
 }
 
+// Those bytes may cross at any moment, and their senders cannot reach the new leader.
+TEST_F(UplinkTest, NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders) {
+  constexpr uint64_t kCap = 50 * kOneGrantASecond;
+  start();
+  uplink_->set_cap(kCap, true);
+  std::vector<std::shared_ptr<std::optional<uint64_t>>> stuck;
+  for (int host = 0; host < 10; ++host) {
+    const net::ConnectionPtr sender = connect(fmt::format("a1{}", host));
+    for (int i = 0; i < 6; ++i) stuck.push_back(ask(sender));
+  }
+  await(stuck.front());
+  const net::ConnectionPtr sender = connect("a2");
+
+  start(2);
+  uplink_->set_cap(kCap, true);
+  uint64_t bytes = 0;
+  for (uint64_t last = 0; now() < uplink_->begins() + 1s; last = await(ask(sender))) {
+    bytes += last;
+    proto::ReleaseGrant report;
+    report.set_delivered(last);
+    uplink_->release(report, sender);
+  }
+  for (const auto& answer : stuck) bytes += answer->value_or(0);
+  EXPECT_LE(8 * bytes, kCap);
+}
+
+TEST_F(UplinkTest, CallGetsNoGrantForMoreThanASecondHolds) {
+  start();
+  uplink_->set_cap(20 * kOneGrantASecond, true);
+  const proto::CallBytes granted = result_of(ask_for_call(connect("a2"), 512 * kKiB, 1));
+  EXPECT_GT(granted.out(), 0);
+  // The host sends the request at the pace of what it holds, so no more may have been counted.
+  EXPECT_LT(8 * uplink_->budget(Uplink::kOut).total(), 20 * kOneGrantASecond);
+}
+
 TEST_F(UplinkTest, LeaderThatCannotGrantSaysSo) {
   start();
   uplink_->stop_granting();

@@ -10,6 +10,9 @@ using ledger::CallBytes;
 using ledger::Urgent;
 
 constexpr uint64_t kKeptForUrgent = ledger::kHostShare / 3;
+// The reserve holds every share, used or not. So a call that fits in this part needs no grant, and
+// takes no room from pages.
+constexpr uint64_t kUsedFirst = ledger::kHostShare / 3;
 constexpr Duration kWindow = 1s;
 constexpr Duration kAskAgain = 200ms;  // a leader that could not grant
 constexpr Duration kLookAtShare = 10ms;
@@ -58,6 +61,10 @@ void LedgerPacer::use(net::ConnectionPtr leader) {
 Task<LedgerPacer::Grant> LedgerPacer::acquire(Ask ask) {
   if (ask.urgent == Urgent::kLeader)
     co_return Grant{.release = [this](CallBytes used) { charge(used); }};
+  if (const CallBytes cost = ask.cost();
+      waiting_for_share_.empty() && share_in_use() + std::max(cost.out, cost.in) <= kUsedFirst) {
+    co_return take_from_share(ask).value();
+  }
   const Turn turn{-static_cast<int>(ask.urgent), ++arrived_};
   const Duration patience = patience_of(ask.urgent);
   const auto changed = std::make_shared<CondVar>();
@@ -116,12 +123,16 @@ std::shared_ptr<LedgerPacer::LeadersGrant> LedgerPacer::ask_leader(
   return grant;
 }
 
-// A request cannot be cut. One that is larger than the share takes all of it, and is slow.
-std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
+uint64_t LedgerPacer::share_in_use() {
   for (; !spent_.empty() && spent_.begin()->first <= now(); spent_.erase(spent_.begin()))
     share_in_use_ -= spent_.begin()->second;
+  return share_in_use_;
+}
+
+// A request cannot be cut. One that is larger than the share takes all of it, and is slow.
+std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
   const uint64_t limit = ledger::kHostShare - (ask.urgent == Urgent::kYes ? 0 : kKeptForUrgent);
-  const uint64_t room = excess(limit, share_in_use_);
+  const uint64_t room = excess(limit, share_in_use());
   const CallBytes cost = ask.cost();
   if (room < std::min(std::max(cost.out, excess(cost.in, ask.spare)), limit)) return std::nullopt;
   const uint64_t taken = std::min(std::max(cost.out, cost.in), room);
@@ -131,7 +142,9 @@ std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
     share_in_use_ -= excess(taken, bytes);
     spent_.emplace(now() + kWindow, std::min(taken, bytes));
     if (!waiting_for_share_.empty()) waiting_for_share_.begin()->second->notify();
-    charge(used);  // the leader reports all that crosses its uplink
+    proto::ReleaseCall report;  // the leader reports all that crosses its uplink
+    *report.mutable_covered() = to_proto(used);
+    if (leader_) leader_->tell(report);
   };
   return Grant{.cut = std::min(excess(cost.in, taken), ask.spare),
                .pace = cost.out > taken ? taken : 0,

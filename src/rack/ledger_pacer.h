@@ -9,8 +9,9 @@ namespace gangway::rack {
 
 // Lets a call to the ledger go only with a grant of the rack's leader, or within this host's own
 // share of the reserve. The share needs no leader, so elections and handovers never depend on one.
-// Urgent calls try the share first. Others use it only while they get no grant, and leave a part
-// of it to the urgent. It lives as long as the loop runs. Loop only.
+// Urgent calls try the share first. So do others while little of it is in use. Beyond that they use
+// it only while they get no grant, and leave a part of it to the urgent. It lives as long as the
+// loop runs. Loop only.
 class LedgerPacer : public ledger::CallPacer {
  public:
   // The last connection is closed, so that its leader releases what is left.
@@ -24,6 +25,7 @@ class LedgerPacer : public ledger::CallPacer {
   using Turn = std::pair<int, uint64_t>;  // the most urgent first, and then by arrival
 
   std::shared_ptr<LeadersGrant> ask_leader(const Ask& ask, std::shared_ptr<CondVar> answered);
+  uint64_t share_in_use();
   std::optional<Grant> take_from_share(const Ask& ask);
   void leave_queue(Turn turn);
   void charge(ledger::CallBytes bytes);

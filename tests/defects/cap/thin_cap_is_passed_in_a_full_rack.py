@@ -3,8 +3,7 @@ has a log of the open drain asks the ledger for its guests' records. The cap mus
 drain must end. Usage: [MBPS], by default 4, the lowest that such a rack accepts.
 """
 
-# Open: the cap holds, but leaves so little for pages that the drain does not end in time.
-# Slow: it takes minutes to fill the rack.
+# Slow: it takes six minutes.
 
 import sys
 import time

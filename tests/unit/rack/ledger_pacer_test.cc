@@ -98,6 +98,25 @@ TEST_F(LedgerPacerTest, ControlHostThatHoldsTheShareWithoutAnsweringIsPassedOver
   EXPECT_FALSE(error);
 }
 
+// Otherwise a rack at its lowest cap has little left for pages.
+TEST_F(LedgerPacerTest, SmallCallTakesNoRoomBesideTheReserve) {
+  net::Network& leader = members_.host("a3");
+  auto& report = forever<std::optional<proto::ReleaseCall>>();
+  leader.router().on<proto::AskCallGrant>(
+      net::Allow::kHosts,
+      [](auto& ask, net::Call&) -> Task<proto::CallBytes> { co_return ask.bytes(); });
+  leader.router().on<proto::ReleaseCall>(net::Allow::kHosts,
+                                         [&report](auto& told, net::Call&) -> Task<proto::Done> {
+                                           report = told;
+                                           co_return proto::Done();
+                                         });
+  pacer_.use(result_of(members_.host("a4").dial("a3", leader.address())));
+  result_of(acquire(Urgent::kNo, 1000)).release({1000, 1000});
+  run_until([&] { return report.has_value(); });
+  EXPECT_EQ(report->granted().in() + report->extra().in(), 0);
+  EXPECT_EQ(report->covered().in(), 1000);
+}
+
 TEST_F(LedgerPacerTest, OtherCallsLeaveRoomForAHandover) {
   const auto large = result_of(acquire(Urgent::kNo, 10 * ledger::kHostShare));
   bool went = false;

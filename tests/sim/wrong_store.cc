@@ -70,8 +70,10 @@ void WrongStore::serve_and_audit(uint64_t default_cap, Machine* wiped) {
   world().run_for(kExchange / 2);
   const std::set<Path> before = belongings();
   world().run_for(kExchange / 2 + world().between(0s, kUntilAllHaveAsked));
+  std::set<const Machine*> without_mark{wiped};
   for (Machine& machine : world().machines) {
     if (!world().one_in(3)) continue;
+    if (machine.disk_fault == Machine::kDead) without_mark.insert(&machine);
     kill_daemon(machine);
     start_daemon(machine, default_cap);
   }
@@ -80,7 +82,7 @@ void WrongStore::serve_and_audit(uint64_t default_cap, Machine* wiped) {
   require(belongings() == before, "a wrong store made a host start, end or delete something");
   const auto disputes = serving_store()->all<proto::DisputeRecord>("disputes");
   for (const Machine& machine : world().machines) {
-    require(machine.rack.empty() || !machine.powered || &machine == wiped ||
+    require(machine.rack.empty() || !machine.powered || without_mark.contains(&machine) ||
                 disputes.contains(machine.name),
             "{} does not say that the store is wrong", machine.name);
   }

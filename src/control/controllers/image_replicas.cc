@@ -313,19 +313,22 @@ void ImageReplicas::bring_home(const proto::GuestRecord& guest,
 }
 
 // Chooses a host in the home rack, or else in a rack that has a replica already. The image goes to
-// a new rack only to leave a host that is being drained.
+// a new rack only to leave a host that is being drained. The racks that this drain names for its
+// guests come last, since they may get the same pages with those.
 std::string ImageReplicas::choose_another(const proto::GuestRecord& guest,
                                           const std::vector<std::string>& replicas) const {
   const Records& records = cluster_.records;
   std::vector<std::string> racks{home_of(guest)};
-  bool must_leave = false;
+  const proto::DrainRecord* drain = nullptr;
   for (const auto& holder : guest.image().hosts()) {
-    must_leave |= is_leaving(guest, holder);
+    if (is_leaving(guest, holder)) drain = records.drain_of(holder);
     if (cluster_.racks.live(holder)) racks.push_back(records.rack_of(holder));
   }
-  if (must_leave) {
+  if (drain != nullptr) {
     racks.push_back(records.rack_of(guest.owner()));
-    for (const auto& [rack, hosts] : records.racks()) racks.push_back(rack);
+    for (const auto& [rack, hosts] : records.racks())
+      if (!has(drain->to(), rack)) racks.push_back(rack);
+    racks.insert(racks.end(), drain->to().begin(), drain->to().end());
   }
   for (const std::string& rack : racks) {
     if (auto host = choose_in(rack, guest, replicas); !host.empty()) return host;

@@ -9,4 +9,4 @@ Cause: cap. State: fixed.
 It costs a full rack 2.3 Mbps more of its cap: at its lowest cap, 4 Mbps, a drain of tiny guests takes several times as long. Without a leader a host reads about 7 records a second, so daemons that all restart together are ready later, and a host's fifth handover within a second waits up to a second.
 
 **The test.** `tests/defects/cap/full_rack_passes_its_lowest_cap.py`, `tests/unit/rack/ledger_pacer_test.cc`, `UplinkTest.IdleLeaderGrantsCallsAndNoReplyLargerThanASecondHolds`
-At 4 Mbps pages fill less than half of the cap, and that script's drain does not end. `store_stall_passes_the_cap_in_a_full_rack.py` (20 Mbps) and `thin_cap_is_passed_in_a_full_rack.py`, beside it, have those cases. CI does not run them. In one run of each, the fullest second had 0.80 and 0.27 of the cap. The second [still fails](drain-at-the-lowest-cap-crawls.md), since its drain is too slow.
+At 4 Mbps pages fill less than half of the cap, and that script's drain does not end. `store_stall_passes_the_cap_in_a_full_rack.py` (20 Mbps) and `thin_cap_is_passed_in_a_full_rack.py`, beside it, have those cases. CI does not run them. In one run of each, the fullest second had 0.80 and 0.27 of the cap. The second failed until [a later fix](drain-at-the-lowest-cap-crawls.md), since its drain was too slow.

@@ -5,6 +5,12 @@ Cause: cap. State: partly fixed.
 
 **What caused it.** Overdue bytes are charged in advance, but a connection that was stuck went on telling the leader that had failed. A new leader ignored reports about grants that it had not given.
 
-**The fix.** The sender tells its rack's present leader, which charges the bytes, and tells the receiving rack's present leader. It costs nothing. What is left is a sender that cannot reach those leaders: no message can tell them in time, since the bytes cross as soon as any message could. Only a wait until every such connection has closed would cover that, which is 10 s without grants after each change of leader. That was not built.
+**The fix.** The sender tells its rack's present leader, which charges the bytes, and tells the receiving rack's present leader.
+A sender that is cut off can tell nobody. So a leader never has more than half of a second's budget granted and undelivered, and a new leader grants only the other half until such a sender's connections have failed, and for a second more.
 
-**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`
+**Its cost.** After each change of leader, the rack's uplink runs at half its cap for 3.25 s, with the default `failure_timeout`. Stuck connections stop an uplink when they hold half of a second's budget, where it took all of it.
+
+**What is left.** A connection outlives that time if its peer is still heard, on another lane or by its kernel's acknowledgements. If its sender also cannot reach the new leader all that while, its bytes can pass the cap. That has no test.
+Closing such a connection early would turn a crowded link into a failure, with resends. That was not built.
+
+**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`, `UplinkTest.NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders`

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -14,7 +15,7 @@ namespace gangway {
 class CapturedLog {
  public:
   CapturedLog() {
-    spdlog::default_logger()->sinks() = {sink_};
+    relay().set_sinks({sink_});
     spdlog::set_level(spdlog::level::debug);
   }
   ~CapturedLog() {
@@ -28,6 +29,16 @@ class CapturedLog {
   }
 
  private:
+  // The logger's own list of sinks has no lock, and threads of an earlier test may still log.
+  static spdlog::sinks::dist_sink_mt& relay() {
+    static auto* const installed = [] {
+      const auto sink = std::make_shared<spdlog::sinks::dist_sink_mt>();
+      spdlog::default_logger()->sinks() = {sink};
+      return sink.get();
+    }();
+    return *installed;
+  }
+
   std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> sink_ =
       std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1000);
 };

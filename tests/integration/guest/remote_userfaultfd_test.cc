@@ -75,7 +75,9 @@ class Injection : public testing::Test {
     ASSERT_TRUE(eventually([&] { return counts->calls > calls + 1 || !victim_->is_alive(); }));
     ASSERT_TRUE(victim_->is_alive());
     EXPECT_EQ(count_descriptors(), descriptors);
+#if !__has_feature(thread_sanitizer)  // it puts handlers off, and merges the signals that wait
     EXPECT_EQ(counts->signals_received, counts->signals_sent);
+#endif
   }
 
   std::optional<Process> victim_;

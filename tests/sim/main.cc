@@ -58,7 +58,6 @@ constexpr std::array kRarePaths = {
     "a slow host was noticed",
     "a source failed before its check",
     "a transaction took effect after its caller had gone",
-    "an uplink was over 80% full",
     "fault: a coordinator without racks",
     "fault: a host without a mark met a wrong store",
     "fault: an empty store",
@@ -89,6 +88,9 @@ constexpr std::array kDomainPaths = {"a domain was restarted elsewhere",
                                      "a guest was listed as paused",
                                      "a guest was listed as suspended",
                                      "others migrated a domain in a rack that was cut off"};
+
+// The same for thirty seeds of --full-uplinks.
+constexpr std::array kFullUplinkPaths = {"an uplink was over 80% full"};
 
 // The same for twenty seeds of --dead-disk.
 constexpr std::array kDeadDiskPaths = {"an image was given up"};
@@ -211,6 +213,7 @@ int main(int argc, char** argv) {
   //                  bugs/drain-outlasts-its-limit-on-a-hung-mirror.md)
   //   --domains      14 of its first 200 seeds failed (libvirt-domains.md)
   //   --dead-disk    all 20 seeds fail without bugs/move-behind-a-dead-disk-never-commits.md's fix
+  //   --full-uplinks nothing yet (bugs/simulator-fills-an-uplink-only-by-chance.md)
   //   --standstills  not measured (bugs/guest-that-stands-still-is-listed-as-running.md)
   //   --unreadable   four bugs (missing-answers.md)
   //   --steering     not measured (resends.md)
@@ -220,6 +223,8 @@ int main(int argc, char** argv) {
   app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
   bool dead_disk = false;
   app.add_flag("--dead-disk", dead_disk, "A destination's disk fails for good, and its mirror too");
+  bool full_uplinks = false;
+  app.add_flag("--full-uplinks", full_uplinks, "Ordinary faults, while pages fill most of the cap");
   bool standstills = false;
   app.add_flag("--standstills", standstills, "Long faults in a pause, which leave the hosts live");
   app.add_flag("--unreadable", gangway::sim::world().damages_records,
@@ -241,6 +246,9 @@ int main(int argc, char** argv) {
   if (throttles)
     return sim::run_seeds({sim::run_throttle_workload, sim::kThrottlePaths, 20}, first, count,
                           jobs);
+  const auto fill = [](uint64_t seed) { sim::run_workload(seed, true); };
+  if (full_uplinks) return sim::run_seeds({fill, sim::kFullUplinkPaths, 30}, first, count, jobs);
+  const auto ordinary = [](uint64_t seed) { sim::run_workload(seed, false); };
   if (dead_disk)
     return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,
                           jobs);
@@ -249,6 +257,6 @@ int main(int argc, char** argv) {
                           jobs);
   const auto workload = stalls    ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
                         : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}
-                                  : sim::Workload{sim::run_workload, sim::kRarePaths, 1000};
+                                  : sim::Workload{ordinary, sim::kRarePaths, 1000};
   return sim::run_seeds(workload, first, count, jobs);
 }

@@ -206,10 +206,11 @@ bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
 
 }  // namespace
 
-void run_workload(uint64_t seed) {
+void run_workload(uint64_t seed, bool full_uplinks) {
   world().random.seed(seed);
-  const bool crowded = world().one_in(3);  // so that the cap is what holds the drain back
-  const uint64_t cap = (2 + world().below(crowded ? 4 : 40)) * 1'000'000;
+  const bool crowded = world().one_in(3) || full_uplinks;  // so the cap holds the drain back
+  // Under 6 Mbps the reserve is over a fifth of the cap.
+  const uint64_t cap = ((full_uplinks ? 7 : 2) + world().below(crowded ? 4 : 40)) * 1'000'000;
   audit_the_ledger();
   enforce_cap(cap);
   build_cluster(cap);

@@ -31,6 +31,10 @@ void Peers::admit(const ConnectionPtr& connection) {
   if (peer.role != Identity::Role::kHost && peer.role != Identity::Role::kControl) {
     throw Error(Error::kDenied, "{} has no daemon's certificate", peer.name);
   }
+  if (is_barred(peer.name)) {
+    throw Error(Error::kNoRoom, "{} has flooded this daemon, which is over its daemon_memory",
+                peer.name);
+  }
   // A closed connection stays listed while its calls are being answered, since they hold memory.
   size_t open = 0;
   for (auto [other, end] = connections_.equal_range(peer.name); other != end;) {
@@ -63,10 +67,29 @@ bool Peers::is_over_memory_limit() {
   return private_memory_bytes() > memory_limit_;
 }
 
+// Otherwise a flood that never ends would excuse the daemon for ever.
+bool Peers::is_barred(const std::string& host) {
+  const auto flooder = flooders_.find(host);
+  if (flooder == flooders_.end()) return false;
+  if (is_over_memory_limit()) return true;
+  if (now() >= flooder->second) flooders_.erase(flooder);
+  return false;
+}
+
+// A connection lasts for as long as any of its calls does.
+bool Peers::may_hold_a_flood() const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) {
+    const auto flooder = flooders_.find(entry.first);
+    return flooder != flooders_.end() && now() < flooder->second && !entry.second.expired();
+  });
+}
+
 bool Peers::is_short_of_memory() {
   const std::optional<Time> since = std::exchange(short_since_, std::nullopt);
   const bool was_short_before = since && flood_began_ > *since + kShortForCertain;
-  if ((now() < flooded_until_ && !was_short_before) || !is_over_memory_limit()) return false;
+  if (may_hold_a_flood() && !was_short_before) return false;
+  if (now() < flooded_until_) next_trim_ = now();  // its memory may have been freed just now
+  if (!is_over_memory_limit()) return false;
   size_t held = 0;
   for (const auto& [name, weak] : connections_) {
     if (const ConnectionPtr connection = weak.lock()) held += connection->held_bytes();
@@ -91,7 +114,7 @@ void Peers::check_memory(Connection& latest) {
   }
   if (held[culprit] > memory_limit_ / 8) {
     if (now() >= flooded_until_) flood_began_ = now();
-    flooded_until_ = now() + kFloodLingers;
+    flooders_[culprit] = flooded_until_ = now() + kFloodLingers;
   }
   std::vector<ConnectionPtr> open = open_connections();
   std::erase_if(open, [&](const ConnectionPtr& each) { return each->peer().name != culprit; });

@@ -21,7 +21,8 @@ class Peers {
   void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
   // Whether the daemon is over that limit by its own needs. What a flooding host has put there does
   // not count, or that host could have this one taken for unfit. But a flood does not excuse a
-  // daemon that was short of memory before it began.
+  // daemon that was short of memory before it began, nor once its last call has ended. Its host is
+  // not admitted again while the daemon is over the limit.
   bool is_short_of_memory();
 
   // Closes the connections of revoked certificates as they come to be so. Never returns.
@@ -34,6 +35,8 @@ class Peers {
 
  private:
   bool is_over_memory_limit();
+  bool is_barred(const std::string& host);
+  bool may_hold_a_flood() const;
   void check_memory(Connection& latest);
 
   std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
@@ -41,6 +44,7 @@ class Peers {
   Time next_trim_;
   Time flood_began_;
   Time flooded_until_;
+  std::map<std::string, Time> flooders_;  // until when each one's flood may linger
   std::optional<Time> short_since_;
 };
 

@@ -2,8 +2,6 @@
 its rack, though it hangs up on its neighbours. With the argument `control`, there is no flood.
 """
 
-# Open: a daemon that runs short of memory during a flood does not leave its rack
-
 import contextlib
 import struct
 import sys

@@ -198,7 +198,10 @@ TEST_F(Connections, AFloodExcusesNoDaemonThatWasShortOfMemoryBefore) {
   result_of(sleep(3100ms));
   EXPECT_TRUE(server_.peers().is_short_of_memory());
 
-  const ConnectionPtr hostile = dial(loopback_.join({"hostile", Role::kHost, "r1"}));
+  Network& flooder = loopback_.join({"hostile", Role::kHost, "r1"});
+  const ConnectionPtr hostile = dial(flooder);
+  run_until([&] { return !server_.peers().open_connections().empty(); });
+  ConnectionPtr lingering = server_.peers().open_connections().at(0);  // as by a call that waits
   EXPECT_THROW(result_of(hostile->call<BeginMove>(numbered(1))), Error);
   EXPECT_TRUE(server_.peers().is_short_of_memory());
 
@@ -206,6 +209,14 @@ TEST_F(Connections, AFloodExcusesNoDaemonThatWasShortOfMemoryBefore) {
   EXPECT_FALSE(server_.peers().is_short_of_memory());
   server_.peers().limit_memory(1);
   EXPECT_FALSE(server_.peers().is_short_of_memory());  // this time it may be the flood
+
+  // The flood cannot be renewed, and excuses the daemon only until its last call has ended.
+  EXPECT_THROW(result_of(dial(flooder)->call<BeginMove>(numbered(1))), Error);
+  const std::weak_ptr<Connection> last = std::exchange(lingering, nullptr);
+  run_until([&] { return last.expired(); });
+  EXPECT_TRUE(server_.peers().is_short_of_memory());
+  server_.peers().limit_memory(UINT64_MAX - 1);
+  EXPECT_NO_THROW(result_of(dial(flooder)->call<BeginMove>(numbered(1))));
 }
 
 TEST_F(Connections, TakeNoLaneFromAnotherHostAndAreNotTheirOwn) {

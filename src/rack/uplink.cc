@@ -65,6 +65,7 @@ Task<> Uplink::run() {
 
 void Uplink::stop() {
   stopped_ = true;
+  host_shares_.stop();
   changed_.notify();
   confirmation_wanted_.notify();
   for (auto& waiters : waiters_) {
@@ -137,6 +138,13 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   Semaphore::Permit turn;
   if (direction == kIn) turn = co_await await_turn(*asker);
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
+  HostShares::Asking asking;
+  if (direction == kOut) {
+    const bool is_paused = request.urgency() == proto::AskGrant::PAUSED;
+    asking = co_await host_shares_.await_room(asker->peer().name, bytes, is_paused,
+                                              budgets_[kOut].bytes_per_second());
+    if (stopped_ || !asker->is_open()) throw Error(Error::kConflict, "the ask came to nothing");
+  }
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
   Outstanding outstanding;
@@ -157,6 +165,7 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   Outstanding& total = account_of(asker).by_rack[request.to_rack()];
   total.bytes += grant.bytes();
+  if (direction == kOut) host_shares_.note_grant(asker->peer().name, grant.bytes());
   if (direction == kIn) {
     strangers_.note_grant(asker->peer().rack, grant.bytes(), kGrantFee,
                           budgets_[kIn].bytes_per_second(), now());
@@ -199,6 +208,8 @@ std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
 
 Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Outstanding& outstanding) {
   const net::ConnectionPtr leader = co_await reach_leader_of(request.to_rack());
+  // This leader would pass the ask on to itself for ever.
+  if (direction_of(*leader) == kOut) throw Error(Error::kInvalid, "that is no other rack");
   outstanding.other_leader = leader;
   try {
     co_return co_await leader->call<proto::Grant>(request);
@@ -271,6 +282,7 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
   const Direction direction = direction_of(asker);
   report.set_delivered(std::min(report.delivered(), outstanding.bytes));
   outstanding.bytes -= report.delivered();
+  if (direction == kOut) host_shares_.note_release(asker.peer().name, report.delivered());
   budgets_[direction].release(report.delivered(), now(), rack_of(asker));
   if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
   charge_for(asker, direction, report.extra());

@@ -4,6 +4,7 @@
 
 #include "ledger/client/client.h"
 #include "rack/budget.h"
+#include "rack/host_shares.h"
 #include "rack/strangers.h"
 
 namespace gangway::rack {
@@ -109,6 +110,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   CondVar changed_;
   std::map<net::ConnectionPtr, Account> accounts_;
   Semaphore gathering_;  // a call needs all of its grants at once, so only one gathers them
+  HostShares host_shares_;
   Strangers strangers_;
   std::map<std::string, Semaphore> strangers_asking_;  // by rack: each has one ask in the queue
   std::map<std::string, OtherLeader> other_leaders_;

@@ -2,8 +2,6 @@
 neighbour must still be drained. With `control`, it asks for none.
 """
 
-# Open: a host can hold all of its own rack's uplink
-
 import sys
 import threading
 import time

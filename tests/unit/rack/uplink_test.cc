@@ -202,6 +202,36 @@ TEST_F(UplinkTest, RackThatIsBeingDrainedCannotHoldOrBlockTheUplink) {
   for (int i = 0; i < 20; ++i) EXPECT_EQ(await(ask(sender)), kGrant);
 }
 
+TEST_F(UplinkTest, HostOfTheRackHoldsOnlyItsShareOnAllItsConnections) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  const std::array hoarder{connect("a2"), connect("a2")};
+  std::vector<std::shared_ptr<std::optional<uint64_t>>> answers(500);
+  for (size_t i = 0; i < answers.size(); ++i) answers[i] = ask(hoarder[i % 2]);
+  const net::ConnectionPtr neighbour = connect("a3");
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(await(ask(neighbour)), kGrant);
+
+  const auto granted = [&] {
+    return std::ranges::count_if(answers, [](auto& answer) { return answer->has_value(); });
+  };
+  const auto before = granted();
+  EXPECT_LT(before * kGrant, uplink_->budget(Uplink::kOut).bytes_per_second() / 4);
+  proto::ReleaseGrant release;
+  release.set_delivered(kGrant);
+  uplink_->release(release, hoarder[0]);
+  run_until([&] { return granted() == before + 1; });
+}
+
+TEST_F(UplinkTest, AskForItsOwnRackIsNotPassedOn) {
+  start();
+  members_.ledger.leaders["a"].mutable_record()->set_host("a1");
+  members_.ledger.leaders["a"].mutable_record()->set_address(leader_.address());
+  proto::AskGrant request;
+  request.set_to_rack("a");
+  EXPECT_THAT([&] { result_of(uplink_->ask(request, connect("a2"))); },
+              Fails(Error::kInvalid, "no other rack"));
+}
+
 TEST_F(UplinkTest, ReplacedLeaderGrantsNothingOnceItsSuccessorMay) {
   start();
   uplink_->set_cap(1'000'000'000, true);

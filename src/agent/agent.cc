@@ -146,6 +146,7 @@ void Agent::route(net::Router& router) {
   });
   router.on<proto::SurveyHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
     member_.require_leader(call);
+    surveys_.require_signed(request.survey());
     return survey(guests_.running(), request.survey(), move_host_.full_reads);
   });
 }

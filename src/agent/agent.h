@@ -4,6 +4,7 @@
 #include "agent/moves.h"
 #include "base/cpu_limiter.h"
 #include "ledger/rules/proofs.h"
+#include "ledger/rules/questions.h"
 #include "rack/health/monitor.h"
 
 namespace gangway::agent {
@@ -40,6 +41,7 @@ class Agent {
   Task<> follow_cpu_limit();
 
   const Settings settings_;
+  ledger::QuestionCheck surveys_{settings_.answer_key};
   ledger::Client ledger_;
   Registration registration_;
   vault::Vault vault_;

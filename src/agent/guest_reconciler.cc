@@ -35,6 +35,12 @@ Task<> GuestReconciler::poll() {
       if (!local_guest->vmm().is_alive()) reconcile_soon(local_guest->name());
     }
     for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
+    if (std::exchange(has_missed_records_, false)) {
+      spawn("looking for mended records", [this]() -> Task<> {
+        co_await sleep(kUnmanagedRetryDelay);
+        if (co_await try_await(reconcile_all())) has_missed_records_ = true;
+      });
+    }
     std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
     for (const auto& [guest, weak] : std::map(slots_)) {
       const auto slot = weak.lock();
@@ -103,6 +109,7 @@ Task<> GuestReconciler::reconcile_all() {
   std::set<std::string> unsettled = guests_.unadopted();
   for (const auto& local_guest : guests_.all()) unsettled.insert(local_guest->name());
   const proto::HostAssignments assignments = co_await ledger_.unfenced().assignments();
+  has_missed_records_ = assignments.is_incomplete();
   for (const GuestRecord& record : assignments.guests()) {
     if (record.uncommitted().move().source() == self_.host) {
       unsettled.insert(record.definition().name());

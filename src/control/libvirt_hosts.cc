@@ -4,6 +4,7 @@
 
 #include "ledger/rules/aliases.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/questions.h"
 
 namespace gangway::control {
 namespace {
@@ -39,6 +40,8 @@ Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
     if (!can_answer || !racks_.live(host)) continue;
     questions.try_emplace(records_.rack_of(host), question).first->second.add_hosts(host);
   }
+  for (auto& [rack, own] : questions)
+    ledger::sign_question(own, records_.answer_keys({own.hosts().begin(), own.hosts().end()}));
   std::vector<proto::LibvirtAnswer> answers;
   const auto take = [&](const std::string& rack, proto::LibvirtAnswers reply) {
     for (proto::LibvirtAnswer& answer : *reply.mutable_answers()) {

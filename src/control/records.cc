@@ -103,6 +103,14 @@ void Records::observe_others() {
   });
 }
 
+std::vector<std::string> Records::answer_keys(const Names& hosts) const {
+  std::vector<std::string> keys;
+  for (const std::string& name : hosts) {
+    if (const proto::HostRecord* host = ledger.hosts.find(name)) keys.push_back(host->answer_key());
+  }
+  return keys;
+}
+
 void Records::count(const std::string& name, const proto::GuestRecord& guest, int sign) {
   const std::string& group = guest.definition().group();
   const auto occupy = [&](const std::string& host) {

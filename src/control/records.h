@@ -55,6 +55,7 @@ class Records {
   const std::string& rack_of(std::string_view host) const;  // empty if there is no such host
   // Of a drain's places, which are racks or hosts.
   Names hosts_in(const proto::DrainRecord& drain) const;
+  std::vector<std::string> answer_keys(const Names& hosts) const;  // of those that are registered
   std::vector<std::string> guests_in(const proto::DrainRecord& drain) const;  // owned there
   bool covers(const proto::DrainRecord& drain, std::string_view host) const;
   // Whether the drain is to take that guest away from that host.

@@ -34,6 +34,16 @@ def peer_in(lab, name, host):
         return thread.submit(connect).result()
 
 
+def signed_for(lab, host, kind, question):
+    """That question as the coordinator would ask it: see ledger/rules/questions.h."""
+    key = peer_in(lab, host, "control-1").call("CheckIn", "Registration")[0].host.answer_key
+    text = f"gangway.proto.{kind} ".encode() + message_types()[kind](**question).SerializeToString()
+    nonce = os.urandom(8).hex()
+    signature = hmac.digest(key, b"\0" + hmac.digest(nonce.encode(), text, "sha256"), "sha256")
+    for_hosts = [int.from_bytes(signature[:8], "little")]
+    return question | {"signatures": {"nonce": int(nonce, 16), "for_hosts": for_hosts}}
+
+
 def cover(lab, host, path, other):
     """That daemon then finds the other file at that path."""
     pid = str(lab.hosts()[host]["pid"])
@@ -233,15 +243,14 @@ def test_a_host_cannot_ask_which_files_another_has(lab):
     fleet.start(HOSTILE, "web")
     fleet.wait_until_listed({"web": HOSTILE})
     leader = leader_without(lab, SPARE)
-    # A leader may ask its hosts anything. This asks in the coordinator's name, to spare an election.
+    # The coordinator asks whatever a host's domain needs, and the leader sees the answers.
     peer = peer_in(lab, "control-1", leader)
     needs = "file {}", "copy 1 {}", "base x/1 {}", "storage x {}", "storage local-x {}"
     answers = []
     for path in "/etc/passwd", "/etc/absent":
         question = {"hosts": [leader], "needs": [each.format(path) for each in needs]}
-        [answer] = peer.call("AskLibvirt", "LibvirtAnswers", timeout_ms=60000, **question)[
-            0
-        ].answers
+        question = signed_for(lab, leader, "AskLibvirt", question | {"timeout_ms": 60000})
+        [answer] = peer.call("AskLibvirt", "LibvirtAnswers", **question)[0].answers
         assert not answer.error
         answers.append({index: text.replace(path, "") for index, text in answer.lacks.items()})
     assert answers[0] == answers[1]

@@ -1,6 +1,7 @@
 #include "control/drain/survey.h"
 
 #include "base/pool.h"
+#include "ledger/rules/questions.h"
 
 namespace gangway::control {
 namespace {
@@ -21,6 +22,10 @@ constexpr size_t kMaxRacksAsked = 64;
 // Typical of real memory, for a guest whose host did not answer.
 constexpr double kGuessedNonzero = 0.7;
 constexpr double kGuessedCompressed = 0.5;
+
+void sign_for(const Records& records, const std::string& rack, proto::Survey& request) {
+  ledger::sign_question(request, records.answer_keys(records.hosts_in(rack)));
+}
 
 }  // namespace
 
@@ -59,7 +64,7 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   request.set_one_in(sampling_.one_in);
   request.mutable_wanted()->Add(wanted.begin(), wanted.end());
   std::map<std::string, proto::Survey> requests;
-  for (const auto& rack : racks) requests[rack] = request;
+  for (const auto& rack : racks) sign_for(cluster_.records, rack, requests[rack] = request);
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
     held_[rack].insert(reply.held().begin(), reply.held().end());
   };
@@ -85,6 +90,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
     request.set_one_in(one_in);
     request.set_verify_full(drain.gang().verify_full() ||
                             !cluster_.ledger.broken_promises.all().empty());
+    sign_for(cluster_.records, rack, request);
   }
   std::vector<proto::GuestSurvey> surveyed;
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {

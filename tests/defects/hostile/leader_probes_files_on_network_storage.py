@@ -2,8 +2,6 @@
 neighbour has. This asks in the coordinator's name, which the leader relays.
 """
 
-# Open: a host can ask which files another has on a network file system
-
 import shutil
 import sys
 import tempfile
@@ -11,7 +9,7 @@ from pathlib import Path
 
 from domains import Fleet
 from harness import Lab
-from test_hostile_claims import peer_in, take_for_nfs
+from test_hostile_claims import peer_in, signed_for, take_for_nfs
 from test_isolated_tenant import leader_without
 
 
@@ -23,11 +21,19 @@ def case(lab):
     take_for_nfs(lab, victim, nfs)
     question = {"hosts": [victim], "needs": [f"file {nfs}/there", f"file {nfs}/absent"]}
     peer = peer_in(lab, "control-1", victim)
-    [answer] = peer.call("AskLibvirt", "LibvirtAnswers", timeout_ms=60000, **question)[0].answers
-    assert not answer.error
-    tells = len(answer.lacks) == 1
-    print("DEFECT:" if tells else "OK:", dict(answer.lacks))
-    return int(tells)
+
+    def is_told(question):
+        answers = peer.call("AskLibvirt", "LibvirtAnswers", **question)[0].answers
+        return any(len(answer.lacks) == 1 for answer in answers)
+
+    question["timeout_ms"] = 60000
+    signed = signed_for(lab, victim, "AskLibvirt", question)
+    changed = signed | {"needs": question["needs"][::-1]}
+    tells = [name for name, each in [("its own", question), ("changed", changed)] if is_told(each)]
+    assert is_told(signed)
+    tells += ["repeated"] * is_told(signed)
+    print("DEFECT: these questions are answered:" if tells else "OK:", *tells)
+    return int(bool(tells))
 
 
 def main():

@@ -2,8 +2,6 @@
 Every later pause in the cluster then reads all memory.
 """
 
-# Open: any host can make every later pause read all memory
-
 import contextlib
 import subprocess
 import sys

@@ -488,6 +488,47 @@ TEST_F(ServiceTest, AHostWhoseShareIsUsedUpCanOnlyTakeTheStepsOfAMove) {
   });
 }
 
+TEST_F(ServiceTest, BelievesABrokenPromiseOnlyFromTheSourceOfAnOrderedMove) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    ChangeGuest report;
+    report.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
+    const auto is_believed = [&](Client* host, uint64_t move) -> Task<bool> {
+      report.mutable_checked()->set_id(move);
+      GuestRecord ignored;
+      co_await try_await(change(host, report), ignored);  // it may be denied
+      proto::ReportMoveStats stats;
+      stats.set_id(move);
+      *stats.mutable_stats() = report.checked().stats();
+      co_await try_await(settle([&] { return host->send_stats(stats); }));
+      co_await catch_up();
+      co_return !ledger().broken_promises.all().empty();
+    };
+    EXPECT_FALSE(co_await is_believed(source_, 5));
+    co_await change(source_, abort(6));  // leaves a record, though nobody ordered that move
+    EXPECT_FALSE(co_await is_believed(source_, 6));
+
+    co_await change(source_, open(7));
+    co_await change(destination_, hand_over(7));
+    co_await commit(7, "destination");
+    EXPECT_FALSE(co_await is_believed(destination_, 7));
+    EXPECT_TRUE(co_await is_believed(source_, 7));  // though its move has ended
+  });
+}
+
+TEST_F(ServiceTest, AnswersAHostsFloodOfCallsOnlyAtItsShare) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    constexpr int kBeyondBurst = 600;
+    Client* const flooder = co_await host("flooder", {0});
+    const Time began = now();
+    co_await for_each_index(CallShares::kBurstCalls + kBeyondBurst, 8, [&](size_t) -> Task<> {
+      co_await settle([&] { return flooder->check_in(); });
+    });
+    EXPECT_GE(now() - began, kBeyondBurst * CallShares::kCostOfCall);
+  });
+}
+
 TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -5,6 +5,7 @@
 #include "base/pool.h"
 #include "ledger/rules/proofs.h"
 #include "rack/pacer.h"
+#include "replication/mirror_shares.h"
 #include "replication/read_permit.h"
 
 namespace gangway::replication {
@@ -24,11 +25,27 @@ struct OpenImage {
   std::shared_ptr<const Image> image;
 };
 
-Task<> require_writer(rack::Member& member, const auto& request, const std::string& caller) {
+Task<> require_writer(rack::Member& member, MirrorShares& shares, const auto& request,
+                      const std::string& caller) {
   if (!ledger::is_log_of(request.log(), request.gang(), caller)) {
     throw Error(Error::kDenied, "{} does not write log {:016x}", caller, request.log());
   }
   co_await member.permissions().get(request.gang());
+  shares.keep_only([&](auto& gang) { return member.permissions().last(gang) != nullptr; });
+  shares.add_log(request.gang(), caller, request.log());
+}
+
+Task<> require_room(const Vault& vault, rack::Member& member, MirrorShares& shares,
+                    const std::string& gang, const std::string& writer) {
+  const auto has_room = [&](const proto::GangAccess& access) {
+    const auto host = std::ranges::find(access.hosts(), writer, &proto::GangAccess::Host::name);
+    return shares.has_room(gang, writer, host == access.hosts().end() ? 0 : host->arriving_bytes(),
+                           [&] { return vault.free_bytes(); });
+  };
+  const auto access = co_await member.permissions().get(gang, has_room);
+  if (has_room(*access)) co_return;
+  throw Error(Error::kNoRoom, "{} has had its share of this vault, whose disk has only {} left",
+              writer, format_bytes(vault.free_bytes()));
 }
 
 // Each log takes a descriptor, and a neighbour starts one only for a new gang or after a restart.
@@ -84,10 +101,11 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   net::Router& router = member.network().router();
   const auto reading = std::make_shared<Semaphore>(16);
   const auto next_check = std::make_shared<Time>(Time::min());
+  const auto shares = std::make_shared<MirrorShares>();
 
   router.on<proto::PutFrame>(
-      Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::FramePut> {
-        co_await require_writer(member, request, call.caller().name);
+      Allow::kOwnRack, [&, listener, shares](auto& request, Call& call) -> Task<proto::FramePut> {
+        co_await require_writer(member, *shares, request, call.caller().name);
         co_await require_announced(member, request.gang(), call.caller().name);
         co_await unlock(vault, member.ledger(), request.gang());
         const auto log = mirror_log(vault, request.gang(), request.log());
@@ -99,6 +117,10 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         }
         add_peer(*log, call.connection);
         co_await log->wait_for_capacity();
+        if (!log->was_put(extent)) {
+          co_await require_room(vault, member, *shares, request.gang(), call.caller().name);
+          shares->add_frame(request.gang(), call.caller().name, extent);
+        }
         if (!co_await log->put_if_vacant(extent, frame)) {
           throw Error(Error::kDenied, "another frame overlaps that extent");
         }
@@ -109,12 +131,13 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         co_return reply;
       });
 
-  router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call& call) -> Task<proto::Done> {
-    co_await require_writer(member, request, call.caller().name);
-    const auto log = mirror_log(vault, request.gang(), request.log());
-    co_await log->sync();
-    co_return proto::Done();
-  });
+  router.on<proto::SyncLog>(Allow::kOwnRack,
+                            [&, shares](auto& request, Call& call) -> Task<proto::Done> {
+                              co_await require_writer(member, *shares, request, call.caller().name);
+                              const auto log = mirror_log(vault, request.gang(), request.log());
+                              co_await log->sync();
+                              co_return proto::Done();
+                            });
 
   router.on<proto::GetFrame>(
       Allow::kHosts, [&, reading, next_check](auto& request, Call& call) -> Task<proto::Done> {

@@ -6,7 +6,10 @@ import pytest
 from harness import needs_namespaces, scenario, vms, wait_for
 
 STILL = {"dirty": "0kB/s", "pools": {}, "zero": 0, "compress": 1.0}
-LIMITS = "written too much|(connections|guests) already|too many handshakes|daemon_memory"
+LIMITS = (
+    "written too much|(connections|guests) already|too many handshakes|daemon_memory"
+    "|ledger too often|its share of this vault"
+)
 
 
 @pytest.mark.long

@@ -11,14 +11,10 @@ namespace {
 constexpr Duration kGapBetweenLeaders = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
-// After these times, a host is told to make its call within its own share.
-constexpr Duration kSlowConfirmation = 500ms;
-constexpr Duration kMaxCallWait = 3s;
 
 // What asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
 constexpr uint64_t kDialFee = 4 * kKiB;
-constexpr uint64_t kMaxChargeBytes = kGiB;  // more can only be a lie
 
 }  // namespace
 
@@ -288,82 +284,6 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
   charge_for(asker, direction, report.extra());
   charge_for(asker, direction == kOut ? kIn : kOut, report.returned());
   if (const auto other = outstanding.other_leader.lock()) other->tell(report);
-  changed_.notify();
-}
-
-// A leader that is merely idle has itself confirmed as soon as somebody asks.
-bool Uplink::cannot_grant() const {
-  const bool is_unanswered = unanswered_since_ && now() > *unanswered_since_ + kSlowConfirmation;
-  return now() < begins_ || (is_stalled() && is_unanswered);
-}
-
-struct Uplink::Gathering {
-  proto::ReleaseCall held;
-  bool begun = false;
-  bool ended = false;
-  bool abandoned = false;
-  CondVar changed;
-};
-
-Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionPtr asker) {
-  constexpr Duration kLookAgain = 100ms;
-  const auto self = shared_from_this();
-  if (cannot_grant()) co_return proto::CallBytes();
-  const auto call = std::make_shared<Gathering>();
-  spawn("gathering grants", [self, request, asker, call]() -> Task<> {
-    co_await try_await(self->gather(request, asker, *call));
-    call->ended = true;
-    call->changed.notify();
-    if (call->abandoned) self->release(call->held, asker);
-  });
-  const Time deadline = now() + kMaxCallWait;
-  while (!call->ended && !cannot_grant() && (call->begun || now() < deadline))
-    co_await call->changed.wait(now() + kLookAgain);
-  call->abandoned = !call->ended;
-  co_return call->ended && !stopped_ ? call->held.granted() : proto::CallBytes();
-}
-
-Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call) {
-  const proto::CallBytes& bytes = request.bytes();
-  Semaphore::Permit permit;
-  if (!request.urgent() || std::max(bytes.out(), bytes.in()) > budgets_[kIn].largest_grant())
-    permit = co_await gathering_.acquire();
-  if (call.abandoned) co_return;
-  call.begun = true;
-  proto::CallBytes& held = *call.held.mutable_granted();
-  held.set_out(co_await take_for_call(kOut, bytes.out(), request.urgent(), asker));
-  if (call.abandoned) co_return;
-  held.set_in(co_await take_for_call(kIn, bytes.in(), request.urgent(), asker));
-}
-
-// It may grant less. The host then sends its request slowly, or has the reply come in pieces.
-Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes, bool urgent,
-                                     net::ConnectionPtr asker) {
-  const auto urgency = urgent ? proto::AskGrant::PAUSED : proto::AskGrant::CATCHING_UP;
-  const auto wanted = [&] { return std::min(bytes, budgets_[direction].largest_call()); };
-  uint64_t held = 0;
-  while (held < wanted()) {
-    const uint64_t more = (co_await take(direction, wanted() - held, urgency)).bytes();
-    account_of(asker).of_calls[direction] += more;
-    held += more;
-  }
-  co_return held;
-}
-
-void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker) {
-  release_of_call(kOut, report.granted().out(), account_of(asker));
-  release_of_call(kIn, report.granted().in(), account_of(asker));
-  charge(kOut, report.extra().out());
-  charge(kIn, report.extra().in());
-  budgets_[kOut].count(std::min(report.covered().out(), kMaxChargeBytes));
-  budgets_[kIn].count(std::min(report.covered().in(), kMaxChargeBytes));
-}
-
-void Uplink::release_of_call(Direction direction, uint64_t bytes, Account& account) {
-  bytes = std::min(bytes, account.of_calls[direction]);
-  if (bytes == 0) return;
-  account.of_calls[direction] -= bytes;
-  budgets_[direction].release(bytes, now());
   changed_.notify();
 }
 

@@ -50,6 +50,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   bool is_stalled() const { return now() < begins_ || now() >= confirmed_until_; }
 
  private:
+  static constexpr uint64_t kMaxChargeBytes = kGiB;  // more can only be a lie
+
   // Bytes granted over one connection and not yet released, by the rack that they are bound for.
   struct Outstanding {
     uint64_t bytes = 0;

@@ -66,6 +66,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 |---|---|
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker; checking another host's XML |
 | [fuzzing.md](fuzzing.md) | Hostile replies, orders and pages under the sanitizers |
+| [sanitizers.md](sanitizers.md) | What the sanitizers found in the tests, and in daemons with domains |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
 | [fetch-tickets.md](fetch-tickets.md) | Showing a holder that a page was offered: more bytes, signatures or a MAC |
 | [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |

@@ -1,0 +1,32 @@
+# The sanitizers, after the fixes to domains and the store
+
+Both builds of `tools/sanitize` ran on a machine that was very busy.
+
+| commit | what ran | address, undefined | thread |
+|---|---|---|---|
+| 5631d4b1 | the unit and integration tests | 861, with 200 seeds of the simulator | 855, without the handover's explorations |
+| 5631d4b1 | end-to-end tests of domains: arrivals, changes, hooks and others | 32, and two scripts of `tests/defects` | 34, with the emulated drains |
+| 3c4b27ab | end-to-end tests of held copies, the latch, leftovers and events | 36 | 37 |
+
+The last row was stopped by the clock, a few tests early. Seven tests were skipped, those of KVM among them. One exploration of the handover did not end within 400 s under AddressSanitizer.
+No later commit has run under a sanitizer.
+
+AddressSanitizer reported nothing. The others did:
+
+| report | what it was |
+|---|---|
+| a signed overflow in `Hedge::ask` | [a bug](bugs/hedged-requests-wait-overflows.md), now fixed |
+| a race on a cue of `ScriptedGuest` | [a bug of the tests](bugs/cue-is-set-while-the-hasher-reads-it.md), now fixed |
+| an invalid vptr in `NoDescriptors` | false: the check needs a pipe when it first sees a type. The test now shows it that type beforehand |
+| lost signals in `Injection` | ThreadSanitizer merges the signals that wait. That count is now compared in every build but this one |
+| races in libtirpc | it reads all padding into one static buffer. They are suppressed |
+| races in GLib's allocator | its locks are invisible to the sanitizer. `G_SLICE=always-malloc` ends them |
+| one race between `iconv` and `strlen`, both called by GLib for libvirt | probably the same locks. It is not suppressed, and came once in 37 tests |
+
+## One crash with a corrupt heap
+
+`agent_integration_test` once crashed as it ended, and that was not reproduced. Under AddressSanitizer, each of its tests ran alone, and about 90 ran in two shuffled
+processes. About 40 also ran with the destructors of statics, which [test programs now skip](bugs/a-test-program-crashes-as-it-exits.md). None gave a report.
+Reading found [a way for it to corrupt its heap](bugs/captured-log-frees-a-sink-in-use.md) between two tests, which was then reproduced and fixed. Nothing shows that this was that crash.
+
+The agents of each test run on until the program ends. So the whole program in one process becomes slow enough to time out under a sanitizer; `ctest` starts one for each test.

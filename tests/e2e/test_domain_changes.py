@@ -9,7 +9,16 @@ import pytest
 from domains import TPM, Fleet
 from harness import needs_root, wait_for
 from test_domain_arrivals import keep_writers_out
-from test_domain_definitions import A, B, B2, allow_replacing, disk_of, events, put_overlay, qcow2
+from test_domain_definitions import (
+    A,
+    B,
+    B2,
+    allow_replacing,
+    disk_of,
+    events,
+    put_hidden_overlay,
+    qcow2,
+)
 from test_domain_definitions import publish, state_dir, unobserved_until_power_loss
 from test_domain_hooks import gate_in
 from virt import Copy
@@ -26,7 +35,7 @@ def test_failed_restarts_touch_no_definition_and_wait_for_a_newer_one(lab):
     fleet.wait_until_listed({"db": A})
     lab.gangway("cordon", "r02")
     with unobserved_until_power_loss(lab, fleet, A):
-        overlay = put_overlay(lab, domain, "apart")
+        overlay = put_hidden_overlay(lab, domain)
 
     def failures():
         return fleet.log(A).count("cannot start")

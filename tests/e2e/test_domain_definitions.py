@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import shutil
 import tomllib
@@ -47,6 +48,13 @@ def put_overlay(lab, domain, folder="."):
         | libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_NO_METADATA,
     )
     return overlay.name
+
+
+def put_hidden_overlay(lab, domain):
+    """No other host takes it for the disk's, as if it were on this host's own storage."""
+    name = put_overlay(lab, domain, "apart")
+    os.utime(lab.layout.guests / "apart" / name, (1e9, 1e9))
+    return name
 
 
 @contextlib.contextmanager
@@ -226,7 +234,7 @@ def test_a_returning_host_keeps_a_definition_that_the_store_never_had(lab):
     fleet.wait_until_listed({"db": A, "saved": A})
     with unobserved_until_power_loss(lab, fleet, A):
         saved.managedSave()
-        overlay = put_overlay(lab, domain, "apart")
+        overlay = put_hidden_overlay(lab, domain)
     wait_for(lambda: sum(host != A for host in fleet.running().values()) == 2)
 
     lab.command("undo")

@@ -74,6 +74,20 @@ CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& 
   return *app.add_subcommand(name, summary)->require_subcommand(1);
 }
 
+// An empty word is mostly a script's variable that was never set. It would be taken for a word that
+// was left out, and so for the latest drain or the default limit. An empty label removes that
+// label.
+static void refuse_empty_words(const std::vector<std::string_view>& words) {
+  std::string_view before = "gangway";
+  for (const std::string_view word : words) {
+    const bool is_joined = word.starts_with("--") && word.find('=') + 1 == word.size();
+    const std::string_view option = is_joined ? word.substr(0, word.size() - 1) : before;
+    if ((word.empty() || is_joined) && option != "--group" && option != "--tenant")
+      throw Error(Error::kInvalid, "the argument after `{}` is empty", option);
+    before = word;
+  }
+}
+
 int run_command_line(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -104,6 +118,7 @@ int run_command_line(int argc, char** argv) {
       "`gangway COMMAND --help` says more.");
 
   try {
+    refuse_empty_words({argv + 1, argv + argc});
     app.parse(argc, argv);
     return invocation.status;
   } catch (const CLI::ParseError& error) {

@@ -124,7 +124,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   const Time asked = now();
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
-  if (request.deadline_seconds() > 0 && same_drain(records_, drain) == nullptr) {
+  if (request.deadline_seconds() > 0) {
     const api::Plan plan = co_await plan_drain(request);
     if (!plan.deadline_obstacle().empty()) {
       throw Error(Error::kConflict,
@@ -175,12 +175,19 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
 Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
-  const proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   const Time asked = now();
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);
+  if (same != nullptr) {  // the request would join that drain, and get its limits
+    check_may_join(*same, request);
+    drain.set_cap_bits_per_second(same->cap_bits_per_second());
+    *drain.mutable_to() = same->to();
+    drain.mutable_gang()->set_max_pause_us(same->gang().max_pause_us());
+    drain.mutable_gang()->set_verify_full(same->gang().verify_full());
+  }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
 }

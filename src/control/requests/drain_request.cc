@@ -167,7 +167,13 @@ const proto::DrainRecord* same_drain(const Records& records, const proto::DrainR
       throw Error(Error::kUnknown, "drain {} of {} is about to end; try again", id,
                   listed(open->places()));
     }
-    if (std::ranges::all_of(hosts, covered)) return open;
+    // A rack is more than its hosts, since control hosts may stand in it. A request that joins is
+    // told whether the open drain's places are safe.
+    const auto is_judged = [&](const std::string& place) {
+      return has(open->places(), place) || !records.racks().contains(place);
+    };
+    if (std::ranges::all_of(hosts, covered) && std::ranges::all_of(draft.places(), is_judged))
+      return open;
     throw Error(Error::kConflict,
                 "drain {} is emptying {} already; leave that out, or wait for it, or cancel it", id,
                 listed(open->places()));

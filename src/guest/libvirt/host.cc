@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/foresight.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/left_state.h"
+#include "guest/libvirt/definition/moved_disks.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/definition/overlays.h"
 #include "guest/libvirt/definition/tpm.h"
@@ -59,6 +60,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const std::string next = xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |
                                               VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
   pack_xml(next, found.saved);
+  note_other_disks(live.first_child(), parse_xml(next).first_child(), found.saved);
   if (!pack_checkpoints(domain, found.saved)) {
     libvirt.set_obstacle("it has too many checkpoints to take along; delete the oldest");
   }

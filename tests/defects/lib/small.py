@@ -35,7 +35,7 @@ MIGRATE = (
 )
 
 
-def run(case, hosts=(1, 2)):
+def run(case, hosts=(1, 2), **options):
     """`case(lab, fleet)` returns whether the defect showed, and a verdict."""
     lab = Lab(
         Path(
@@ -45,7 +45,7 @@ def run(case, hosts=(1, 2)):
         )
     )
     try:
-        shown, verdict = case(lab, Fleet(lab, hosts=hosts))
+        shown, verdict = case(lab, Fleet(lab, hosts=hosts, **options))
         status, verdict = int(bool(shown)), ("DEFECT: " if shown else "RIGHT: ") + verdict
     except Exception as error:
         traceback.print_exc()

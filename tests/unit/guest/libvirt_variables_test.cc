@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "base/error.h"
@@ -39,6 +40,35 @@ TEST_F(Variables, AreNotWrittenThroughALinkThatWasMadeAfterTheCheck) {
   EXPECT_EQ(read_file(directory_ / "precious"), "own");
   EXPECT_THROW(variables::expect(directory_, xml("raw")), Error);
   EXPECT_NO_THROW(variables::expect(directory_, xml("raw"), {directory_}));
+}
+
+TEST_F(Variables, AreCopiedOnlyIntoAnotherLocalFile) {
+  proto::VariablesFile copy = variables::copy_of(xml("raw"));
+  if (copy.bytes() == 0) GTEST_SKIP() << "the scratch folder is on shared storage";
+  replace_unsynced_file(directory_ / "OTHER", "the template");
+  std::filesystem::rename(directory_ / "OTHER", file_);
+  variables::expect(directory_, xml("raw"));
+  EXPECT_TRUE(variables::write_copy(directory_, copy));
+  EXPECT_EQ(read_file(file_), "old");
+
+  // The source's guest may have written its own file since.
+  copy = variables::copy_of(xml("raw"));
+  File::open(file_, O_WRONLY).write(as_bytes(std::string_view("new")));
+  EXPECT_FALSE(variables::write_copy(directory_, copy));
+  EXPECT_EQ(read_file(file_), "new");
+}
+
+TEST_F(Variables, AreNoImageThatNamesAnotherFile) {
+  for (const size_t at : {15, 79}) {  // a backing file, and a data file
+    std::string header = "QFI\xfb" + std::string(200, 0);
+    header[at] = 4;
+    replace_unsynced_file(file_, header);
+    proto::VariablesFile copy = variables::copy_of(xml("qcow2"));
+    if (copy.bytes() == 0) GTEST_SKIP() << "the scratch folder is on shared storage";
+    copy.set_identity("another");
+    variables::expect(directory_, xml("qcow2"));
+    EXPECT_THROW(variables::write_copy(directory_, copy), Error);
+  }
 }
 
 TEST_F(Variables, InALocalImageAreAnObstacle) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/moved_disks.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "page/digest.h"
 
@@ -136,6 +137,12 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
   return where;
 }
 
+std::string as_it_runs(const DomainHandle& domain, const std::string& xml,
+                       const proto::SavedDomain& saved) {
+  if (!domain || check(virDomainIsActive(domain.get())) == 0) return xml;
+  return with_moved_disks(xml, saved, xml_of(domain, VIR_DOMAIN_XML_SECURE));
+}
+
 }  // namespace
 
 DomainHost::Stamps stamps_of(const std::string& name) {
@@ -196,7 +203,12 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
   DomainHandle domain = find_domain(connection, uuid);
   const std::string kept = domain ? set_aside(domain, uuid) : "";
   if (!xml.empty()) {
-    domain.reset(check(virDomainDefineXML(connection, xml.c_str())));
+    // A snapshot just before the definition exists would be missed, so this looks again after it.
+    for (std::string defined, wanted = as_it_runs(domain, xml, saved); wanted != defined;) {
+      domain.reset(check(virDomainDefineXML(connection, wanted.c_str())));
+      defined = wanted;
+      wanted = as_it_runs(domain, defined, saved);
+    }
     check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   } else if (domain && check(virDomainIsPersistent(domain.get())) != 0) {
     // The firmware's variables and the TPM's state may be on storage that the new host shares.

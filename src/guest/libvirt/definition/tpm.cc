@@ -1,5 +1,7 @@
 #include "guest/libvirt/definition/tpm.h"
 
+#include <fcntl.h>
+
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
 
@@ -20,6 +22,20 @@ Path state_of_tpm(pugi::xml_node domain) {
   const pugi::xml_attribute chosen =
       domain.select_node(kBackend).node().child("source").attribute("path");
   return chosen ? chosen.value() : Path(kTpms) / domain.child_value("uuid");
+}
+
+void sync_tpm(const Path& state) {
+  namespace fs = std::filesystem;
+  const auto sync = [](const Path& path) {
+    const auto type = fs::symlink_status(path).type();
+    if (type == fs::file_type::regular || type == fs::file_type::directory)
+      File::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK).sync();
+  };
+  if (fs::is_directory(state)) {
+    for (const auto& entry : fs::recursive_directory_iterator(state)) sync(entry);
+  }
+  sync(state);
+  sync(state.parent_path());
 }
 
 std::string identity_of_tpm(pugi::xml_node domain) {

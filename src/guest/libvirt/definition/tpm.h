@@ -20,6 +20,7 @@ inline constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
 std::string with_lasting_tpm(const std::string& xml);
 
 Path state_of_tpm(pugi::xml_node domain);  // a directory or a file, if it has a TPM
+void sync_tpm(const Path& state);          // swtpm may not
 // The storage_identity() of its TPM's state on this host. Empty if there is none.
 std::string identity_of_tpm(pugi::xml_node domain);
 

@@ -36,8 +36,9 @@ class Incoming final : public Arrival {
   static void end_unfinished(const std::string& uri, const std::string& uuid,
                              const Path& directory);
 
-  // libvirt makes a file for OVMF's variables if the host has none, and never removes it. Once the
-  // instance in `directory` has run, the file is kept. If it has gone before that, it is removed.
+  // libvirt makes a file for OVMF's variables if the host has none, and never removes it. It is
+  // kept once the instance in `directory` may be the guest. If that has gone earlier, it is
+  // removed.
   static void keep_files(const Path& directory);
   static void remove_files(const Path& directory);
 
@@ -51,6 +52,8 @@ class Incoming final : public Arrival {
   std::shared_ptr<DestinationJob> job_;
   std::string answer_;
   std::optional<DestinationDisks> disks_;
+  bool has_variables_ = false;  // in a file of this host's own
+  Path tpm_;
   std::optional<Process> qemu_;
   std::optional<std::string> performed_cookie_;  // once loading has begun
 };

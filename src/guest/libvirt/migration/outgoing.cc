@@ -70,6 +70,8 @@ std::string Outgoing::begin() {
   proto::DomainOffer offer;
   offer.set_live_xml(Owners::note_at_source(uri_, uuid_, directory_));
   disks_.add_to(offer);
+  *offer.mutable_variables() = variables::copy_of(offered_xml_);
+  offered_variables_ = offer.variables().content();
   offer.set_xml(job.xml());
   offer.set_cookie(job.cookie());
   return offer.SerializeAsString();
@@ -137,6 +139,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
     throw Error(Error::kConflict, "{}", reason);
   }
   try {
+    disks_.check_sizes();
     images_.keep(disks_.check_unchanged());
   } catch (const Error&) {
     begun->job().cancel();
@@ -253,6 +256,8 @@ std::string Outgoing::save_device_state() {
   state.set_cookie(std::move(saved.cookie));
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
+  if (auto copy = variables::copy_of(offered_xml_); copy.content() != offered_variables_)
+    *state.mutable_newer_variables() = std::move(copy);
   close_latch(current, was_running);
   on_saved();
   return state.SerializeAsString();

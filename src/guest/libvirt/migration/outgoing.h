@@ -77,6 +77,7 @@ class Outgoing final : public Departure {
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   std::string offered_xml_;
+  std::string offered_variables_;
   std::string prepared_cookie_;
   bool has_full_channel_ = false;
   size_t pages_in_state_ = 0;

@@ -135,6 +135,28 @@ std::vector<OpenDisk> SourceDisks::find_and_check() const {
   });
 }
 
+std::vector<uint64_t> SourceDisks::find_sizes() const {
+  static constexpr char kResizable[] =
+      "domain/devices/disk[not(readonly) and @type!='vhostuser' and source/@*[name()!='index' and "
+      "name()!='startupPolicy']]/target/@dev";
+  return call(uri_, uuid_, [uuid = uuid_](virConnectPtr to) {
+    const DomainHandle domain = get_domain(to, uuid);
+    const pugi::xml_document xml = parse_xml(xml_of(domain));
+    std::vector<uint64_t> sizes;
+    for (const pugi::xpath_node& target : xml.select_nodes(kResizable)) {
+      virDomainBlockInfo info{};
+      check(virDomainGetBlockInfo(domain.get(), target.attribute().value(), &info, 0));
+      sizes.push_back(info.capacity);
+    }
+    return sizes;
+  });
+}
+
+void SourceDisks::check_sizes() const {
+  if (find_sizes() != offered_sizes_)
+    throw Error(Error::kConflict, "one of its disks was resized during its move");
+}
+
 // libvirt's XML lags behind a disk that is being plugged or unplugged, so this looks a few times.
 std::string SourceDisks::obstacle() const {
   constexpr int kLooks = 5;
@@ -151,6 +173,7 @@ std::string SourceDisks::obstacle() const {
 
 void SourceDisks::add_to(proto::DomainOffer& offer) {
   offered_ = find_and_check();
+  offered_sizes_ = find_sizes();
   for (const OpenDisk& disk : offered_) *offer.add_disks() = disk.facts;
   offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
 }

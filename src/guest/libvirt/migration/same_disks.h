@@ -22,15 +22,20 @@ class SourceDisks {
   // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open
   // now.
   std::vector<OpenDisk> check_unchanged() const;
+  // Likewise, for the sizes that the guest sees. The destination's QEMU has read them as it
+  // started, and a SCSI disk's is not in the device state.
+  void check_sizes() const;
 
  private:
   std::vector<OpenDisk> find() const;
   std::vector<OpenDisk> find_and_check() const;
+  std::vector<uint64_t> find_sizes() const;
 
   const std::string uri_;
   const std::string uuid_;
   const Process qemu_;
   std::vector<OpenDisk> offered_;
+  std::vector<uint64_t> offered_sizes_;
 };
 
 class DestinationDisks {

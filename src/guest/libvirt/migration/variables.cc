@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "page/compression.h"
 
 namespace gangway::guest::libvirt::variables {
 namespace {
@@ -13,6 +14,7 @@ namespace fs = std::filesystem;
 
 constexpr char kPath[] = "variables-path";
 constexpr char kContent[] = "variables";
+constexpr size_t kMaxBytes = 8 * kMiB;  // OVMF's has 528 KiB
 
 // QEMU has the tables of an image in its memory, so only a raw file can be written behind its back.
 bool is_raw(std::string_view xml) {
@@ -25,6 +27,32 @@ Path path_in(std::string_view xml) {
   const pugi::xml_attribute file = nvram.child("source").attribute("file");
   const Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
   return path.is_absolute() ? path : Path();
+}
+
+// QEMU would open the file that such a header names.
+void check_names_no_file(std::string_view content) {
+  constexpr size_t kBackingFileAt = 8, kFeaturesEnd = 80;
+  constexpr char kHasDataFile = 1 << 2;
+  if (!content.starts_with("QFI\xfb")) return;
+  if (content.size() < kFeaturesEnd || load<uint64_t>(&as_bytes(content)[kBackingFileAt]) != 0 ||
+      (content[kFeaturesEnd - 1] & kHasDataFile) != 0) {
+    throw Error(Error::kCorrupt, "the image of its firmware variables names another file");
+  }
+}
+
+// This runs as root, and the source may have put a link in the file's place since its check. So it
+// returns false, and writes nothing, unless `path` is still a file's real name.
+bool overwrite(const Path& path, std::string_view content) {
+  const File found = File::open(path, O_PATH);
+  const Path pinned = fmt::format("/proc/self/fd/{}", found.descriptor());
+  if (fs::read_symlink(pinned) != path || !fs::is_regular_file(pinned)) return false;
+  if (read_file(pinned) != content) {
+    File::open(pinned, O_WRONLY).write(as_bytes(content));  // in place, since QEMU has it open
+    fs::resize_file(pinned, content.size());
+  }
+  File::open(pinned, O_RDONLY).sync();
+  sync_directory(path.parent_path());
+  return true;
 }
 
 }  // namespace
@@ -45,7 +73,7 @@ std::string read(std::string_view xml) {
 
 void expect(const Path& directory, std::string_view xml, const Allowed& allowed) {
   const Path path = path_in(xml);
-  if (path.empty() || !is_raw(xml)) return;
+  if (path.empty()) return;
   std::error_code hidden;  // a server may squash root
   Path real = fs::weakly_canonical(path, hidden);
   if (hidden) real = path;
@@ -61,6 +89,7 @@ void receive(const Path& directory, std::string_view content) {
   if (content.empty() || !fs::exists(directory / kPath)) return;
   if (fs::file_size(read_file(directory / kPath)) != content.size())
     throw Error(Error::kCorrupt, "its firmware variables have another size here");
+  check_names_no_file(content);
   replace_unsynced_file(directory / kContent, content);
 }
 
@@ -68,21 +97,40 @@ void install(const Path& directory) {
   if (!fs::exists(directory / kContent)) return;
   const Path path = read_file(directory / kPath);
   const std::string content = read_file(directory / kContent);
-  // This runs as root, and the source may have put a link in the file's place since its check.
-  const File found = File::open(path, O_PATH);
-  const Path pinned = fmt::format("/proc/self/fd/{}", found.descriptor());
-  if (fs::read_symlink(pinned) != path || !fs::is_regular_file(pinned) ||
-      fs::file_size(pinned) != content.size()) {
-    fs::remove(directory / kContent);  // QEMU still has the right file, and writes it when it runs
-    throw Error(Error::kCorrupt, "{:.200} was replaced during the move", path.string());
-  }
-  if (read_file(pinned) != content) {
-    const File file = File::open(pinned, O_WRONLY);  // in place, since QEMU has it open
-    file.write(as_bytes(content));
-    file.sync();
-    sync_directory(path.parent_path());
-  }
+  const bool is_written = fs::file_size(path) == content.size() && overwrite(path, content);
   fs::remove(directory / kContent);
+  // QEMU still has the right file, and writes it when it runs.
+  if (!is_written)
+    throw Error(Error::kCorrupt, "{:.200} was replaced during the move", path.string());
+}
+
+proto::VariablesFile copy_of(std::string_view xml) {
+  proto::VariablesFile copy;
+  const Path path = path_in(xml);
+  const auto identity = path.empty() ? std::nullopt : storage_identity(path);
+  if (!identity || !is_local_storage(*identity)) return copy;
+  if (!fs::is_regular_file(path) || fs::file_size(path) > kMaxBytes) return copy;
+  const std::string content = read_file(path);
+  const Buffer packed = page::compress(Buffer::copy_of(as_bytes(content)), page::Effort::kCore);
+  copy.set_identity(*identity);
+  copy.set_content(std::string(as_text(packed.span())));
+  copy.set_bytes(content.size());
+  return copy;
+}
+
+bool write_copy(const Path& directory, const proto::VariablesFile& copy) {
+  if (copy.bytes() == 0 || !fs::exists(directory / kPath)) return false;
+  if (copy.bytes() > kMaxBytes)
+    throw Error(Error::kCorrupt, "its firmware variables are too large");
+  const Path path = read_file(directory / kPath);
+  const auto identity = storage_identity(path);
+  if (!identity || !is_local_storage(*identity) || *identity == copy.identity()) return false;
+  const Buffer unpacked = page::decompress(Buffer::copy_of(as_bytes(copy.content())), copy.bytes());
+  const std::string_view content = as_text(unpacked.span());
+  check_names_no_file(content);
+  if (!overwrite(path, content))
+    throw Error(Error::kCorrupt, "{:.200} was replaced during the move", path.string());
+  return true;
 }
 
 }  // namespace gangway::guest::libvirt::variables

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/names.h"
+#include "ledger/rules/domains.h"
 #include "page/digest.h"
 
 namespace gangway::agent {
@@ -94,6 +95,16 @@ proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& 
   definition.mutable_libvirt()->set_autostart(found.saved.autostart());
   definition.mutable_libvirt()->set_lists_boot_needs(true);
   definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded);
+  constexpr size_t kRoomForDigest = 16;
+  // Without a record it would be in no list, and nobody would hear that it had been lost.
+  if (definition.ByteSizeLong() + kRoomForDigest > ledger::kMaxDefinitionBytes) {
+    proto::LibvirtDomain& domain = *definition.mutable_libvirt();
+    domain.clear_needs();
+    domain.clear_seen();
+    domain.clear_boot_needs();
+    domain.clear_lists_boot_needs();
+    domain.set_obstacle("it has too many files to list; shorten its disks' backing chains");
+  }
   definition.mutable_libvirt()->set_digest(
       page::hash_text(definition.SerializeAsString() + request.saved()));
   return change;

@@ -184,7 +184,12 @@ bool Fencing::is_off_given(const std::string& host, std::optional<Power> probed)
   if (record == nullptr || !cluster_.racks.unreachable(host) || !probed) return false;
   const proto::PowerRecord& known = power_of(host, record->boot_id());
   if (known.evidence().empty() || known.lapsed()) return false;
-  return probed == Power::kOff || (probed == Power::kUnknown && known.by_administrator());
+  if (probed != Power::kUnknown) return probed == Power::kOff;
+  // A host that has disputed the store since then had power.
+  const auto& [dispute, disputed_at] = value_at(cluster_.ledger.disputes.all(), host);
+  const bool is_refuted = dispute.has_mark() && !dispute.accepted() &&
+                          disputed_at > cluster_.ledger.power.revision(host);
+  return known.by_administrator() && !is_refuted;
 }
 
 bool Fencing::is_known_off(const std::string& host) {
@@ -219,6 +224,21 @@ Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string a
     known.clear_lapsed();
     cluster_.ledger.power.put(transaction, host, cluster_.ledger.power.revision(host), known);
     return Event{actor, "confirm-off", host, "", "has no power"};
+  });
+}
+
+// The host may have been on again in the time that the store lacks, whatever was proven before.
+Task<> Fencing::note_backup(std::string host, uint64_t later_hosts) {
+  co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* record = cluster_.ledger.hosts.find(host);
+    if (record == nullptr) return {};
+    proto::PowerRecord known = power_of(host, record->boot_id());
+    known.set_boot_id(record->boot_id());
+    known.set_probe_is_wrong(is_probe_wrong(host));
+    known.set_lapsed(!known.evidence().empty());
+    known.mutable_from_backup()->set_hosts(later_hosts);
+    cluster_.ledger.power.put(transaction, host, cluster_.ledger.power.revision(host), known);
+    return {};
   });
 }
 

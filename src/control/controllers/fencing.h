@@ -44,6 +44,8 @@ class Fencing {
   bool is_known_off(const std::string& host);
   Task<bool> is_off_now(std::string host);  // the same, by a probe that begins after this call
   Task<> confirm_off(std::string host, std::string boot_id, std::string actor);
+  // For each host that is not live when a store is accepted: see proto::FromBackup.
+  Task<> note_backup(std::string host, uint64_t later_hosts);
 
   void step(const Changes& changes);
 

@@ -93,6 +93,9 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
          fencing_.power_of(guest->owner(), guest->boot_id()).unattended())) {
       stopped.guest->mutable_restart()->set_is_unconfirmed(true);
     }
+    const proto::PowerRecord& power = fencing_.power_of(guest->owner(), guest->boot_id());
+    if (power.has_from_backup())
+      *stopped.guest->mutable_restart()->mutable_from_backup() = power.from_backup();
     queue_.write(name, std::move(stopped));
     return {};
   }

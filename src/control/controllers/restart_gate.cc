@@ -16,7 +16,8 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
                                         bool is_insisted) {
   if (std::string awaited = awaited_after_new_store(guest, is_insisted); !awaited.empty())
     return {.awaited = std::move(awaited)};
-  if (!guest.definition().has_libvirt()) return {};
+  if (!guest.definition().has_libvirt())
+    return {.awaited = is_insisted ? "" : awaited_of_unknown_hosts(guest)};
   if (const std::string& key = cluster_.settings.unknown; !key.empty() && !is_insisted) {
     const auto awaited = fmt::format("the store's unreadable record {} to be repaired", key);
     return {.awaited = or_insist(awaited, guest)};  // it may forbid restarts
@@ -36,7 +37,8 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
   const bool has_answered = found->answered->contains(home) && cluster_.libvirt.has_libvirt(home);
   if (is_insisted) return {.may_stay = has_answered};
 
-  const std::string of_silent = awaited_of_silent(guest, *found->answered);
+  std::string of_silent = awaited_of_silent(guest, *found->answered);
+  if (of_silent.empty()) of_silent = awaited_of_unknown_hosts(guest);
   if (guest.restart().origin() != proto::Restart::RECORD) {
     std::string awaited = of_silent.empty() ? awaited_of_unlisted(guest, *found) : of_silent;
     if (!awaited.empty()) return {.awaited = std::move(awaited)};
@@ -48,6 +50,10 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
       found->guarded.contains(home) &&
       (other.empty() || found->answered->contains(other) || fencing_.is_known_off(other));
   if (!of_silent.empty() && !is_vouched_for) return {.awaited = of_silent};
+  if (guest.restart().has_from_backup() && !is_vouched_for) {
+    if (std::string awaited = awaited_of_unlisted(guest, *found); !awaited.empty())
+      return {.awaited = std::move(awaited)};
+  }
   const std::string only_at_home = why_only_at_home(guest);
   return {.awaited_to_leave = only_at_home.empty() ? of_silent : only_at_home,
           .may_stay = has_answered};
@@ -84,8 +90,18 @@ std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest
   return "";
 }
 
-// The store had no record of such a domain, so it may have run on another host since it ran on its
-// own. An empty store does not even know which hosts there are.
+// A backup knows nothing of the hosts that were added after it, and the guest may have gone there.
+std::string RestartGate::awaited_of_unknown_hosts(const proto::GuestRecord& guest) const {
+  const uint64_t later = guest.restart().from_backup().hosts();
+  if (later == 0 || later == cluster_.ledger.hosts_digest()) return "";
+  return or_insist(
+      "the accepted store to have the same hosts as the one that was lost; one that was added "
+      "after the backup may be silent",
+      guest);
+}
+
+// The store had no true record of such a domain, so it may have run on another host since it ran on
+// its own. An empty store does not even know which hosts there are.
 std::string RestartGate::awaited_of_unlisted(const proto::GuestRecord& guest,
                                              const DomainSearch::Result& found) {
   for (const std::string& host : found.defined) {

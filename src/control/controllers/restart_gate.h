@@ -28,6 +28,7 @@ class RestartGate {
 
  private:
   std::string awaited_after_new_store(const proto::GuestRecord& guest, bool is_insisted);
+  std::string awaited_of_unknown_hosts(const proto::GuestRecord& guest) const;
   std::string awaited_of_unlisted(const proto::GuestRecord& guest,
                                   const DomainSearch::Result& found);
   std::string awaited_of_silent(const proto::GuestRecord& guest, const Names& answered);

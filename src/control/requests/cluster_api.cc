@@ -163,8 +163,11 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
                 request.store_id());
   }
   api::AcceptedStore reply;
+  proto::StoreMark latest;
   for (const auto& [host, dispute] : ledger_.disputes.all()) {
-    if (dispute.record.has_mark()) reply.add_hosts(host);
+    if (!dispute.record.has_mark()) continue;
+    reply.add_hosts(host);
+    if (dispute.record.mark().revision() >= latest.revision()) latest = dispute.record.mark();
   }
   // These may have disputed it too, and may run guests that it has elsewhere.
   std::vector<std::string> silent;
@@ -172,6 +175,7 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
     if (!reply.hosts().empty() && !reconciler->cluster.racks.live(host)) silent.push_back(host);
   }
   for (const std::string& host : silent) {
+    co_await reconciler->fencing.note_backup(host, latest.hosts());
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           if (ledger_.disputes.revision(host) != 0) return {};

@@ -275,6 +275,7 @@ Task<proto::HostRecord> Client::check_in() {
 Task<proto::HostAssignments> Client::assignments() {
   proto::ListAssignments request;
   for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
+  request.mutable_former_names()->Add(former_names.begin(), former_names.end());
   return call<proto::HostAssignments>(std::move(request), kSlowOtherwise, Urgent::kNo, kCallTimeout,
                                       "assignments");
 }

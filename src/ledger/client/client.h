@@ -59,6 +59,8 @@ class Client {
   // The gangs of which this host has logs. assignments() lists as open those that the store never
   // knew.
   std::function<std::set<std::string>()> stored_gangs = [] { return std::set<std::string>(); };
+  // It also lists those whose images the store has under one of these names of this host.
+  std::vector<std::string> former_names;
 
  private:
   Task<> check_has_gone(proto::HostRecord before, proto::HostRecord own);

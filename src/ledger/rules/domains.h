@@ -4,9 +4,13 @@
 // is what tells it from a namesake. Hosts that the record does not name are not told the UUID.
 #pragma once
 
+#include "base/units.h"
 #include "ledger/rules/guests.h"
 
 namespace gangway::ledger {
+
+// Of a domain's GuestDefinition, which names each of its files up to three times.
+inline constexpr size_t kMaxDefinitionBytes = 24 * kKiB;
 
 // The obstacle of a domain whose record is marked as outdated begins with this.
 inline constexpr std::string_view kOutdated = "its host could not publish a change to it: ";

@@ -5,7 +5,6 @@ With `probe`, the site has a power probe; the result is the same."""
 
 # Breaks: B4 H4
 
-import os
 import sys
 from pathlib import Path
 

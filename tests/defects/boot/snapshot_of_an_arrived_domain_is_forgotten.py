@@ -8,14 +8,12 @@ With `control`, the snapshot is made once the daemon is back."""
 
 import contextlib
 import sys
-from xml.etree import ElementTree
 
 import libvirt
 from common import attempt
 from disk_jobs import counts, disk_xml, lost_writes, overlay_on, top_of, works, writer_image
 from handover_lab import deaf_to_the_store
-from harness import wait_for
-from small import A, INACTIVE, arriving_qemu, end_of, held_at, run, start_drain, with_breakpoints
+from small import A, arriving_qemu, end_of, held_at, run, start_drain, with_breakpoints
 
 
 def case(lab, fleet):

@@ -85,9 +85,7 @@ def case(lab, fleet):
     fleet.cut_power(host)
     lab.command("undo")
     boots = lambda: sum(line["event"] == "start" for line in lab.log("uefi"))
-    runs = small.soon(
-        lambda: boots() > 1 or "could not" in lab.vms()["uefi"].get("last_error", ""), 120
-    )
+    small.soon(lambda: boots() > 1 or "could not" in lab.vms()["uefi"].get("last_error", ""), 120)
     after = state(lab, host, uuid)
     print(lab.vms()["uefi"]["state"], lab.vms()["uefi"].get("last_error"))
     return after != before, (

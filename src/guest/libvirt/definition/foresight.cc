@@ -11,7 +11,7 @@
 namespace gangway::guest::libvirt {
 namespace {
 
-constexpr size_t kMaxRecordBytes = 6 * kKiB;  // of the 8 that the ledger takes
+constexpr size_t kMaxRecordBytes = 6 * kKiB;  // the ledger takes more, but every host is sent these
 constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
 
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its

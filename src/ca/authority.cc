@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <map>
 #include <sstream>
 
 #include "base/error.h"
@@ -111,6 +112,19 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
+// Leaves out the last serial of each role, since a machine's two daemons may have one name. Those
+// that an earlier release issued have no known role, and any later one supersedes them.
+void drop_current(std::vector<uint64_t>& serials, const Path& roles_file) {
+  std::map<uint64_t, std::string> roles;
+  std::istringstream lines(std::filesystem::exists(roles_file) ? read_file(roles_file) : "");
+  std::string role;
+  for (uint64_t serial = 0; lines >> std::hex >> serial >> role;) roles[serial] = role;
+  std::map<std::string, uint64_t> current;
+  for (const uint64_t serial : serials) current[roles[serial]] = serial;
+  if (!roles[serials.back()].empty()) current.erase("");
+  for (const auto& [each, serial] : current) std::erase(serials, serial);
+}
+
 }  // namespace
 
 Authority::Signer Authority::make_signer(const Path& directory, const std::string& name,
@@ -183,6 +197,9 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
 
   File::open(directory_ / "issued.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
       .write(as_bytes(fmt::format("{:016x} {}\n", serial, holder.name)));
+  // In a file of its own, which earlier releases do not read.
+  File::open(directory_ / "roles.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
+      .write(as_bytes(fmt::format("{:016x} {}\n", serial, net::name_of(holder.role))));
   net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
                       directory_ / (holder.name + ".key")};
   put_file(files.key, key_to_pem(key.get()), 0600);
@@ -198,7 +215,7 @@ size_t Authority::revoke(const std::string& name, Which which) const {
     if (holder == name) serials.push_back(serial);
   }
   if (serials.empty()) throw Error(Error::kNotFound, "no certificate was issued to \"{}\"", name);
-  if (which == Which::kSuperseded) serials.pop_back();
+  if (which == Which::kSuperseded) drop_current(serials, directory_ / "roles.txt");
 
   const auto list = read_pem(revocation_list(), PEM_read_bio_X509_CRL, X509_CRL_free);
   const auto today = own(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);

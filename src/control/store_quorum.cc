@@ -106,8 +106,11 @@ Names StoreQuorum::unplaced_hosts() const {
   for (const auto& [name, control] : records_.settings.all()) {
     if (control.record.rack().empty()) unplaced.insert(name);
   }
+  // A member's control daemon may not have run yet. An operator's own etcd has no such daemons.
+  const bool is_own_store = members_.contains(network_.identity().name);
   for (const auto& [member, address] : members_) {
-    if (records_.settings.unreadable().contains(member)) unplaced.insert(member);
+    const bool is_unheard = is_own_store && !records_.settings.all().contains(member);
+    if (is_unheard || records_.settings.unreadable().contains(member)) unplaced.insert(member);
   }
   if (unplaced.empty()) return {};
   Places all;

@@ -13,6 +13,11 @@ namespace gangway::agent {
 using ledger::RunDecision;
 using proto::GuestRecord;
 
+// Each change of owner begins an epoch. So a record from a backup shows no departure.
+static bool is_later(const GuestRecord& record, const proto::DomainNote& note) {
+  return note.epoch() == 0 || record.epoch() > note.epoch();
+}
+
 InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord* record,
                               const proto::DomainNote* note, const ledger::Self& self) {
   // A store that has lost the record cannot say whether a paused instance is the only one.
@@ -38,7 +43,8 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
     const bool is_current = is_own && record->state() == GuestRecord::FOUND;
     return is_current ? InstanceFate::kRelease : InstanceFate::kDestroy;
   }
-  const bool has_left = same_life && !is_own && record->state() != GuestRecord::FAILED;
+  const bool has_left =
+      same_life && !is_own && is_later(*record, *note) && record->state() != GuestRecord::FAILED;
   return has_left ? InstanceFate::kDestroy : InstanceFate::kForget;
 }
 
@@ -54,8 +60,8 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
   }
   if (same_life && record->uncommitted().awaits_arrival()) return DefinitionFate::kWait;
   // What others have written is never deleted. They may have moved the domain back, and stopped it.
-  const auto removal =
-      definition.is_redefined ? DefinitionFate::kDisarm : DefinitionFate::kUndefine;
+  const bool may_be_newest = definition.is_redefined || (same_life && !is_later(*record, note));
+  const auto removal = may_be_newest ? DefinitionFate::kDisarm : DefinitionFate::kUndefine;
   if (same_life) {
     // With the same instance it has gone nowhere: this host has another name than it had.
     if (record->state() == GuestRecord::RUNNING)

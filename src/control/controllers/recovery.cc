@@ -86,6 +86,11 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
     if (ledger::is_disputed(cluster_.ledger)) return wait_for_trusted_store(name);
     if (guest->state() == State::STOPPED) return restart(name, *guest);
     if (leave_to_others(name, *guest, evidence)) return {};
+    // A domain that was being started goes back to its home, in a new epoch.
+    if (guest->state() == State::BOOTING && guest->definition().has_libvirt() &&
+        !awaited_after_new_store(cluster_, fencing_, *guest).empty()) {
+      return kLookAgain;
+    }
     ledger::Effect stopped = ledger::mark_stopped(*guest, evidence, unix_ms());
     // A host that was only starting a domain had no definition to change.
     if (guest->definition().has_libvirt() && guest->state() != State::BOOTING &&

@@ -14,7 +14,8 @@ std::string or_insist(const std::string& awaited, const proto::GuestRecord& gues
 
 RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time stopped_since,
                                         bool is_insisted) {
-  if (std::string awaited = awaited_after_new_store(guest, is_insisted); !awaited.empty())
+  if (std::string awaited = awaited_after_new_store(cluster_, fencing_, guest, is_insisted);
+      !awaited.empty())
     return {.awaited = std::move(awaited)};
   if (!guest.definition().has_libvirt())
     return {.awaited = is_insisted ? "" : awaited_of_unknown_hosts(guest)};
@@ -59,32 +60,31 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
           .may_stay = has_answered};
 }
 
-// After `store accept`, the hosts say which of their guests the store has no true record of.
-std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest,
-                                                 bool is_insisted) {
+std::string awaited_after_new_store(const ClusterView& cluster, Fencing& fencing,
+                                    const proto::GuestRecord& guest, bool is_insisted) {
   const std::string& name = guest.definition().name();
-  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
     const auto& unmanaged = stored.record.unmanaged_guests();
     const bool is_named = has(unmanaged, name);
     // The search finds a domain, whether or not the list had room for it.
     const bool may_be_left_out = unmanaged.size() >= ledger::kMaxUnmanagedNames && !is_insisted &&
                                  !guest.definition().has_libvirt();
-    if (!(is_named || may_be_left_out) || fencing_.is_known_off(host)) continue;
+    if (!(is_named || may_be_left_out) || fencing.is_known_off(host)) continue;
     const std::string awaited = fmt::format("{} to end {}; see `gangway status`", host,
                                             is_named ? "its own copy" : "its unmanaged guests");
     return is_named ? awaited : or_insist(awaited, guest);
   }
-  for (const auto& [host, dispute] : cluster_.ledger.disputes.all()) {
+  for (const auto& [host, dispute] : cluster.ledger.disputes.all()) {
     // The search for a domain deals with silent hosts.
     const bool is_unheard = dispute.record.was_silent() && !guest.definition().has_libvirt();
-    if (is_insisted || !(dispute.record.accepted() || is_unheard) || fencing_.is_known_off(host))
+    if (is_insisted || !(dispute.record.accepted() || is_unheard) || fencing.is_known_off(host))
       continue;
     return or_insist(host + " to tell the accepted store what it runs", guest);
   }
   // Such a record may say either of those things.
-  const auto& unreadable = cluster_.ledger.disputes.unreadable();
+  const auto& unreadable = cluster.ledger.disputes.unreadable();
   if (!unreadable.empty() && !is_insisted) {
-    const std::string key = cluster_.ledger.disputes.key(unreadable.begin()->first);
+    const std::string key = cluster.ledger.disputes.key(unreadable.begin()->first);
     return or_insist(fmt::format("the store's unreadable record {} to be repaired", key), guest);
   }
   return "";

@@ -5,6 +5,12 @@
 
 namespace gangway::control {
 
+// After `store accept`, the hosts say which of their guests the store has no true record of. This
+// returns what such a guest waits for, or "". Nothing may raise its epoch meanwhile: the host that
+// runs it would take the record for a newer one, and end the guest.
+std::string awaited_after_new_store(const ClusterView& cluster, Fencing& fencing,
+                                    const proto::GuestRecord& guest, bool is_insisted = false);
+
 // Decides whether a guest that is STOPPED may be started, and where. Every restart passes here.
 //
 // STOPPED says only that the instance in the record has ended. Others may have started or migrated
@@ -27,7 +33,6 @@ class RestartGate {
   Verdict judge(const proto::GuestRecord& guest, Time stopped_since, bool is_insisted);
 
  private:
-  std::string awaited_after_new_store(const proto::GuestRecord& guest, bool is_insisted);
   std::string awaited_of_unknown_hosts(const proto::GuestRecord& guest) const;
   std::string awaited_of_unlisted(const proto::GuestRecord& guest,
                                   const DomainSearch::Result& found);

@@ -1,5 +1,6 @@
 #include "control/controllers/uncommitted_moves.h"
 
+#include "control/controllers/restart_gate.h"
 #include "control/drain/stall_clock.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
@@ -81,6 +82,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
     queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
   } else if (failed && cluster_.racks.live(move.source())) {
+    if (!awaited_after_new_store(cluster_, fencing_, *guest).empty()) return kPollInterval;
     queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
                  Event{.kind = std::string(kRestored),
                        .subject = name,

@@ -119,6 +119,15 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
+// A drain would wait for such a guest to run, and then give up.
+std::string why_it_stays_down(const proto::GuestRecord& guest) {
+  const bool is_stopped = guest.state() == proto::GuestRecord::STOPPED;
+  if (is_stopped && !guest.last_error().empty()) return guest.last_error();
+  if (!is_stopped && guest.state() != proto::GuestRecord::BOOTING) return "";
+  const auto& hosts = guest.restart().failed_on();
+  return hosts.empty() ? "" : listed(hosts) + " could not start it; see `gangway events`";
+}
+
 }  // namespace
 
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
@@ -138,6 +147,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (guest.state() == proto::GuestRecord::FAILED) {
       failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));
+    } else if (const std::string reason = why_it_stays_down(guest); !reason.empty()) {
+      failed.push_back(refused_move(guest, "it does not run: " + reason));
     } else if (unmovable.contains(name)) {
       failed.push_back(refused_move(guest, unmovable[name]));
     } else if (guest.state() != proto::GuestRecord::DELETING) {

@@ -63,6 +63,7 @@ class Domain final : public Vmm {
   void settle_images();
 
   Connection& connection_;
+  const std::string uri_;
   const proto::LibvirtDomain domain_;
   const std::string uuid_;
   const Path directory_;

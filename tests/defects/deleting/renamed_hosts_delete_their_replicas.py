@@ -15,6 +15,7 @@ from harness import execute, scenario, vms, wait_for
 from ops import B, B2, WITH_TRIGGER, judge, last_line, tail, within
 
 GUEST = "web-0001"
+NEW = ["r02-n01", "r02-n02"]
 
 
 def case():
@@ -48,7 +49,7 @@ def case():
             )
 
         print("logs in the two vaults:", logs())
-        restart_as(["r02-n01", "r02-n02"] if WITH_TRIGGER else [B, B2])
+        restart_as(NEW if WITH_TRIGGER else [B, B2])
         within(15, lambda: logs() == [0, 0])
         print("logs after the restart:", logs())
         owner = lab.vms()[GUEST]["host"]
@@ -57,6 +58,8 @@ def case():
         within(15, lambda: export()[0] == 0)
         exported = export()
         print("with the old names:", exported)
+        for name in NEW if WITH_TRIGGER else ():  # or the guest rightly waits for its copy there
+            wait_for(lambda: last_line(lab, "host", "forget", name)[0] == 0)
         lab.command("strike", "power-loss", owner)
         lab.command("undo", "power-loss")
         restored = lambda: any(e["kind"] == "restored" for e in ask(lab, "events"))

@@ -40,7 +40,7 @@ class Incoming final : public Arrival {
   // kept once the instance in `directory` may be the guest. If that has gone earlier, it is
   // removed.
   static void keep_files(const Path& directory);
-  static void remove_files(const Path& directory);
+  static void remove_files(const std::string& uri, const std::string& uuid, const Path& directory);
 
  private:
   std::shared_ptr<DestinationJob> take_job();

@@ -1,0 +1,70 @@
+"""A destination's daemon dies in the move of a UEFI domain, which is aborted. The administrator takes
+the domain there with `virsh migrate`. When the daemon is back, the domain must keep its variables.
+With `control`, the daemon dies with no move open."""
+
+# Breaks: B4 H1
+
+import struct
+import sys
+from pathlib import Path
+
+import libvirt
+from domains import xml
+from harness import wait_for
+from small import A, B, MIGRATE, arriving_qemu, held_at, run, start_drain, with_breakpoints
+from test_domain_definitions import UEFI, variables_of
+
+ENTRY = "GangwayBootEntry".encode("utf-16-le")
+
+
+def with_a_variable():
+    """OVMF's template, with one valid variable in its store."""
+    store = bytearray(Path("/usr/share/OVMF/OVMF_VARS.fd").read_bytes())
+    name, data = ENTRY + b"\0\0", b"the guest's own"
+    header = struct.pack("<HBBI28xII16s", 0x55AA, 0x3F, 0, 7, len(name), len(data), b"g" * 16)
+    store[0x64 : 0x64 + len(header + name + data)] = header + name + data
+    return store
+
+
+def case(lab, fleet):
+    own = variables_of(lab, A, "uefi")
+    own.parent.mkdir(parents=True, exist_ok=True)
+    own.write_bytes(with_a_variable())
+    with_breakpoints(lab, "uefi")
+    domain = fleet.connection(A).defineXML(
+        xml("uefi").replace("</os>", UEFI).replace(">32<", ">128<")
+    )
+    domain.create()
+    fleet.wait_until_listed({"uefi": A})
+    wait_for(lambda: "BootOrder".encode("utf-16-le") in own.read_bytes(), 200)  # it has booted
+    states = lambda: {host: copy.state for host, copy in fleet.copies("uefi").items()}
+    if "control" in sys.argv:
+        host = B
+        lab.command("strike", "kill", host)
+    else:
+        with held_at(lab, "uefi", "stopping") as arrive:  # any moment of the move would do
+            drain = start_drain(lab, "r01")
+            arrive()
+            host = arriving_qemu(lab, "uefi")[1]
+            lab.command("strike", "kill", host)
+            lab.gangway("drains", "cancel")
+        drain.wait(120)
+        wait_for(lambda: states() == {A: "running"} and domain.jobInfo()[0] == 0)
+    domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
+    wait_for(lambda: states() == {host: "running"})
+    file = variables_of(lab, host, "uefi")
+    wait_for(lambda: ENTRY in file.read_bytes())
+    lab.command("undo", "kill")
+    wait_for(lambda: fleet.running() == {"uefi": host})
+    exists = file.exists()
+    moved = fleet.domain(host, "uefi")
+    moved.destroy()
+    moved.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
+    has_it = ENTRY in file.read_bytes()
+    return (
+        not has_it,
+        f"the running domain's file existed: {exists}; its next boot has its variables: {has_it}",
+    )
+
+
+run(case)

@@ -242,3 +242,31 @@ The other four rounds of `known-domains`, `migrate_and_lose_power`, `create_on_a
 | broken (script) | 5 | A5 A9 A10 H4 I2 |
 | not exercised | 5 | A13, and in these runs C8 D5 J8 J9 |
 | held | 73 | all others |
+
+## The fifth check, of commit `5631d4b1`
+
+A fifth independent checker ran `tests/checker/promises run` with the seeds 8419 and 8421, at loads of up to 175 on 32 cores. Each took about 20 minutes, and all runs ended.
+It added the run `operators`: commands that wait through failovers, deadlines, a rack with one host, no room, racks' own caps, freed space, the form of replies, and the web page in a browser.
+That ran with both seeds (8419 still without the racks' caps), and seed 8420 repeated two rounds. New rules hold `running`, a report's totals and the events of cordons against every record, and narrow what a loss of power excuses for a domain.
+In all: 142231 requests, 279 drains, 638 faults, 2164 commits. No record showed a wrong byte, a doubled guest, a changed outcome or a passed cap.
+
+| round | what happened | promises |
+|---|---|---|
+| none: found by reading, and shown by a script | **New:** `gangway drain r01` exited with 0 for a rack with the store's majority, since it had joined a drain of that rack's hosts | E2, E4 |
+| `empty_ids` | **New:** an empty id was taken for the latest drain, so `drains watch ""` exited with 0 for other places | E4, F9 |
+| `deadlines` | **New:** a dry run met its deadline at a cap which the command, joining an open drain, did not get | E10 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `slow_drain_and_power_loss` | **The round was wrong.** Its cap has been refused since `03f3c0d2`, so it had no drain, and the fourth check's pass proved nothing. Mended, it passes. In four plays with seed 8420 guests were down for 2 to 12 s, and one, whose image had to cross under the cap, for 47 s | C4, C9 |
+| `hung_destination` | **The rule was wrong.** Its excuse for a guest with no other host took a guest that had been deleted for one that was left | A4, E15 |
+| `every_replica_lost` | **The rules were wrong.** The round had also zeroed both replicas of a guest that ran on, and `status` rightly went on reporting that | D4, A4, A6, B5 |
+
+Both excuses have tests of their near misses. A round whose drain is refused as bad input now fails its run. The new rules object to every lie that was written for them; those of a dry run's status and of domains have none.
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 6 | E2 E4 E10 F9 H1 H2 |
+| broken (script) | 11 | A2 A5 A6 A8 A9 A10 B4 C4 H3 H4 I2. Those scripts were not run; I2 has no round, and the others held in these records |
+| not exercised | 1 | A13 |
+| held | 78 | B1 A1 A3 A4 A7 A11 A12 B2 B3 B5 C1 C2 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D4 D5 D6 E1 E3 E5 E6 E7 E8 E9 E11 E12 E13 E14 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F10 F11 F12 G1 G2 G3 G4 G5 H5 H6 H7 H8 H9 H10 I1 I3 I4 I5 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+The tool also files the two new rounds under B1, because a fault of the round before was under 30 s old. Both show with no fault.

@@ -7,7 +7,7 @@ import pytest
 from verdicts.rules.domains import domains_do_as_their_owners_say
 from verdicts.rules.drains import drains_end
 from verdicts.rules.places import is_on_hung_disks
-from verdicts.story import Story
+from verdicts.story import Story, lost_every_replica
 
 
 def record(
@@ -19,6 +19,7 @@ def record(
     guests=2,
     to=("r02",),
     listed=True,
+    deleted_on=None,
 ):
     """r02-h01 hangs, r02-h02 is cordoned, and r02-h03 runs a guest of the same group."""
     racks = {host: host[:3] for host in ("r01-h01", "r02-h01", "r02-h02", "r02-h03")}
@@ -37,8 +38,11 @@ def record(
     vms += [dict(name="moved", host=neighbour, group=group)]
     drain = dict(id="d", state="FINISHED", started_unix_ms=10_000, elapsed_seconds=130, to=to)
     drain.update(stalled_on="r02-h01", refusals=[dict(guest=name) for name in refused])
-    drain.update(moves=dict(committed=1, guests=guests))
+    drain.update(moves=dict(committed=1, guests=guests), places=["r01"])
     calls = [status(20, cordoned[0]), status(100, cordoned[1]), call("watch", 141, drain)]
+    if deleted_on:
+        calls += [call("vms", 11, dict(vms=[dict(name="gone", host=deleted_on, group="")]))]
+        calls += [call("delete", 12, {}) | dict(args=dict(name="gone"))]
     return dict(
         racks=racks,
         calls=calls + [call("vms", 100, dict(vms=vms))] * listed,
@@ -57,6 +61,7 @@ def objections(**facts):
 
 def test_a_guest_that_had_no_other_host_is_excused():
     assert objections() == []
+    assert objections(guests=3, deleted_on="r01-h01") == []
 
 
 NEAR_MISSES = {
@@ -67,6 +72,8 @@ NEAR_MISSES = {
     "the group may share a host": dict(separate=False),
     "a guest without a group was left too": dict(refused=("left", "plain"), guests=3),
     "a guest was left, and not named": dict(guests=3),
+    "the guest that was deleted was elsewhere": dict(guests=3, deleted_on="r02-h03"),
+    "one was deleted, and another not named": dict(guests=4, deleted_on="r01-h01"),
     "no guest is named": dict(refused=(), guests=1),
     "the drain could use any rack": dict(to=()),
     "nobody listed the guests": dict(listed=False),
@@ -161,3 +168,18 @@ def test_an_image_is_not_lost_while_all_its_disks_hang():
 )
 def test_any_other_missing_image_is_lost(change):
     assert not is_excused(**change)
+
+
+def destroyed(hosts=("a", "b"), do="corrupt", gap=0.5, commit=1):
+    faults = [SimpleNamespace(do=do, hosts=[h], begin=10 + n * gap) for n, h in enumerate(hosts)]
+    lists = [(SimpleNamespace(end=9), {"web": dict(image_hosts=["a", "b"])})]
+    commits = {"web": [SimpleNamespace(decided=commit)]}
+    return lost_every_replica(
+        SimpleNamespace(faults=faults, lists=lists, commits=commits), "web", 60
+    )
+
+
+def test_an_image_is_excused_only_if_every_replica_was_destroyed_at_once():
+    assert destroyed()
+    for fact in (dict(hosts=("a", "c")), dict(do="power-loss"), dict(gap=30), dict(commit=20)):
+        assert not destroyed(**fact), fact

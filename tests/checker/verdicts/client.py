@@ -199,6 +199,8 @@ class Client:
             cap=mbps * 10**6,
             to=list(to),
         )
+        if call["status"] == 400:  # the round would go on without its drain, and prove nothing
+            self.r["mishaps"].append(f"a drain was refused: {call['reply']['error']}")
         return call["reply"]["id"] if call["ok"] else None
 
     def steer(self, drain, action, mbps=0):

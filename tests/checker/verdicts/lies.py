@@ -190,6 +190,36 @@ misreport("H5", "must-stay", {}, named=[])
 misreport("H7", "hooks", {}, runs=[])
 misreport("H9", "checkup", dict(status=0), safe=False)
 misreport("H9", "trials", {}, left=["gangway-trial-1"])
+misreport("E13", "outcome", dict(promises="E13"), got=1)
+misreport("E9", "own-cap", {}, cap=10**6)
+
+
+@lie("E1")
+def the_page_stays_safe(r):
+    safe = sight(r, "page", verdict="Safe to switch off")
+    for each in r["sights"]:
+        if each["kind"] == "page" and each["at"] > safe["at"]:
+            each["verdict"] = safe["verdict"]
+
+
+@lie("F2")
+def a_guest_that_ended_is_listed_as_running(r):
+    assert r["members"]
+    for life in r["lives"].values():
+        life[0] = min(life[0], r["end"] - 60)
+
+
+@lie("E11")
+def an_abort_is_not_counted(r):
+    reports = [c["reply"] for c in r["calls"] if c["op"] == "report" and c["ok"]]
+    next(each for each in reports if each["drain"]["moves"]["aborted"])["moves"].clear()
+
+
+@lie("F8")
+def cordons_have_no_events(r):
+    for call in r["calls"]:
+        for event in call["reply"]["events"] if call["op"] == "events" and call["ok"] else ():
+            event["actor"] = "nobody" if event["kind"] == "uncordon" else event["actor"]
 
 
 @lie("H7")

@@ -19,6 +19,7 @@ from gangway_lab.layout import read_lines
 from harness import BIN
 
 from .client import RACKS, Client, now, thread
+from .story import is_settled
 
 
 FREEZE, THAW = 0xC0045877, 0xC0045878
@@ -197,19 +198,7 @@ class Recorder(Client):
             self.forever(reader(n), 0.12, always=True)
 
     def settled(self, vms, status):
-        return (
-            all(h["live"] for h in status["hosts"])
-            and all(m["healthy"] and not m["learner"] for m in status["store"])
-            and not status["open_drains"]
-            and not status["images"]["under_replicated"]
-            and not status["disputes"]
-            and all(
-                vm["state"] in ("running", "suspended")
-                and not vm["destination"]
-                and not vm["uncommitted_source"]
-                for vm in vms
-            )
-        )
+        return is_settled(vms, status)
 
     def rest(self):
         """Mends all, and waits until the cluster is healthy."""

@@ -136,7 +136,8 @@ class Rounds(Emulated):
 
     def slow_drain_and_power_loss(self):
         victim = self.random.choice(self.imaged())
-        drain = self.begin_drain([victim["rack"]], 2)
+        # Only racks without a control host accept so low a cap.
+        drain = self.begin_drain([victim["rack"]], 2, sorted(set(RACKS) - {victim["rack"]}))
         time.sleep(2)
         if self.random.random() < 0.5:
             self.steer(drain, "PAUSE")

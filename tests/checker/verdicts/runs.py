@@ -11,6 +11,7 @@ from harness import Lab, execute
 
 from .aimed import AimedAtDomains, AimedAtGuests
 from .intruders import Intruders
+from .operators import Operators
 from .sites import Sites
 
 # Each takes three to ten minutes.
@@ -40,6 +41,11 @@ RUNS = {
         Intruders,
         "strangers stolen_disks revoke_and_rotate hostile_guests limit_the_cpu unreadable_record"
         " poor_leaders wrong_stores write_behind_the_pause",
+    ),
+    "operators": (
+        Operators,
+        "commands_that_wait empty_ids deadlines obstacles one_host_is_too_few no_room"
+        " caps_of_racks watch_the_page space_is_freed",
     ),
     "sites": (Sites, "hooks doctor_and_trials domains_that_must_stay"),
     "known-domains": (

@@ -191,5 +191,33 @@ def refusal(call):
     return call.status in (400, 403, 404, 409, 507) and not call.doubts
 
 
+def is_settled(vms, status):
+    return (
+        all(h["live"] for h in status["hosts"])
+        and all(m["healthy"] and not m["learner"] for m in status["store"])
+        and not status["open_drains"]
+        and not status["images"]["under_replicated"]
+        and not status["disputes"]
+        and all(
+            vm["state"] in ("running", "suspended")
+            and not vm["destination"]
+            and not vm["uncommitted_source"]
+            for vm in vms
+        )
+    )
+
+
+def lost_every_replica(s, guest, by):
+    """Whether, since its last commit, the disks of all its holders were destroyed within 2 s."""
+    since = max((m.decided for m in s.commits[guest] if m.decided < by), default=math.inf)
+    faults = [f for f in s.faults if f.do in ("wipe", "corrupt") and since < f.begin < by]
+    for first in faults:
+        listed = [vms[guest] for c, vms in s.lists if guest in vms and c.end < first.begin]
+        struck = {host for f in faults if 0 <= f.begin - first.begin < 2 for host in f.hosts}
+        if listed and listed[-1]["image_hosts"] and set(listed[-1]["image_hosts"]) <= struck:
+            return True
+    return False
+
+
 def deleted(s, guest, by):
     return any(call.args["name"] == guest and call.begin <= by for call in s.calls["delete"])

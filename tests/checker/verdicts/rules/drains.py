@@ -3,7 +3,7 @@
 import collections
 import math
 
-from ..story import CONTROL
+from ..story import CONTROL, is_settled, lost_every_replica
 
 
 def span(s, drain):
@@ -65,7 +65,13 @@ def had_no_other_host(s, last, begin, end, hung):
     left = [refusal["guest"] for refusal in last["refusals"]]
     if not (statuses and lists and left and last["to"]):
         return False
-    if last["moves"]["committed"] + len(left) < last["moves"]["guests"]:
+    gone = {  # deleted before they could leave
+        name
+        for name in (c.args["name"] for c in s.ok("delete") if begin < c.begin and c.end < end)
+        if any(name in vms and vms[name]["host"] in s.hosts_of(last["places"]) for vms in lists)
+        and not any(move.gang == last["id"] for move in s.commits[name])
+    }
+    if last["moves"]["committed"] + len(left) + len(gone) < last["moves"]["guests"]:
         return False
     others = {
         host["name"]
@@ -79,6 +85,27 @@ def had_no_other_host(s, last, begin, end, hung):
         if others - {vm["host"] for vm in lists[-1].values() if is_apart and vm["group"] == group}:
             return False
     return True
+
+
+def count_lost_images(s, rest):
+    """Of guests that ran on, and so were never rebooted. `status` rightly goes on reporting these."""
+    return sum(
+        not vm["image_hosts"]
+        and lost_every_replica(s, vm["name"], rest["at"])
+        and not any(
+            it.first["event"] == "start" and commit.decided < it.born < rest["at"]
+            for it in s.instances[vm["name"]]
+            for commit in [m for m in s.commits[vm["name"]] if m.decided < rest["at"]][-1:]
+        )
+        for vm in rest["vms"]
+    )
+
+
+def lacks_only_lost_images(s, rest):
+    status, images = rest["status"], rest["status"]["images"]
+    return 0 < images["under_replicated"] == images["unreachable"] <= count_lost_images(
+        s, rest
+    ) and is_settled(rest["vms"], status | {"images": {"under_replicated": 0}})
 
 
 def drains_end(s):
@@ -116,7 +143,7 @@ def drains_end(s):
         if last["state"] != "FINISHED":
             yield "A4", end, f"{drain} never ended"
     for rest in s.r["rests"]:
-        if not rest["settled"]:
+        if not rest["settled"] and not lacks_only_lost_images(s, rest):
             odd = [
                 (vm["name"], vm["state"], vm["destination"], vm["last_error"])
                 for vm in rest["vms"]
@@ -139,9 +166,9 @@ def drains_end(s):
                     b <= rest["at"] - 1 <= e for it in s.instances[name] for b, e in it.runs
                 ):
                     yield "C2", rest["at"], f"{name} was left paused"
-            if rest["status"]["images"]["images"] != sum(
-                bool(vm["image_hosts"]) for vm in rest["vms"]
-            ):
+            images = rest["status"]["images"]
+            listed = sum(bool(vm["image_hosts"]) for vm in rest["vms"])
+            if images["images"] != listed + images["unreachable"] * (not rest["settled"]):
                 yield "D3", rest["at"], "status and vm list count the images differently"
             for vm in rest["vms"]:
                 if len(set(vm["image_hosts"])) == 1:

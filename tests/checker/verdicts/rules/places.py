@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from ..story import CONTROL, POWER, deleted, refusal
+from ..story import CONTROL, POWER, deleted, lost_every_replica, refusal
 
 
 def is_on_hung_disks(s, name, call):
@@ -68,6 +68,7 @@ def images_are_right_and_kept(s):
                 and not booted
                 and not deleted(s, name, call.end)
                 and not is_on_hung_disks(s, name, call)
+                and not lost_every_replica(s, name, call.end)
             ):
                 yield "D4", call.end, f"{name} has lost its image"
                 break

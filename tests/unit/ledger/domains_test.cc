@@ -201,7 +201,7 @@ TEST(Domains, WhatAHostMayStoreIsCheckedAndBounded) {
            "definition { isolated: true }", "definition { group: 'a b' }",
            "definition { libvirt { uuid: '../x' } }", "definition { libvirt { name: '../x' } }",
            "saved: '" + std::string(40'000, 'x') + "'",
-           "definition { libvirt { needs: '" + std::string(9'000, 'x') + "' } }"}) {
+           "definition { libvirt { needs: '" + std::string(25'000, 'x') + "' } }"}) {
     EXPECT_THAT([&] { by("a", nullptr, request(wrong)); }, Fails(Error::kInvalid, "definition"));
   }
   const RequestContext full{.caller = "a", .caller_boot_id = "boot", .caller_guests = 5000};

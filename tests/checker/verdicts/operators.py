@@ -11,7 +11,7 @@ from pathlib import Path
 import jsonschema
 from browser import open_page
 
-from .client import CAP, CONTROL, RACKS, now, thread
+from .client import CAP, RACKS, now, thread
 from .intruders import MILD, Intruders
 
 OPENAPI = json.loads((Path(__file__).resolve().parents[3] / "docs/openapi.json").read_text())

@@ -60,5 +60,5 @@ So promise 5 does not hold for these copies. The guarantees say so, and the figu
 | off-rack replicas | [Counted, and still cross](bugs/off-rack-replica-sends-pages-that-the-rack-has.md) |
 
 **With no failure.** `gangway-sim --steering` pauses and cancels drains at random moments, half of them on links of 20 Mbps. In several hundred seeds `resent`, `lost_in_flight` and
-`lacked_bases` were always 0. With the old limit of 10 s for a stream that stands still, 10 of 100 seeds failed. In the lab all three were 0 after 10 pauses and 10 cancellations on a
-link of 20 Mbps (`tests/e2e/test_no_resends.py`, with `GANGWAY_STEERINGS=20`).
+`lacked_bases` were always 0. With the old limit of 10 s for a stream that stands still, 10 of 100 seeds failed. In the lab all three were 0 after 100 pauses and 100 cancellations on a
+link of 20 Mbps (`tests/e2e/test_no_resends.py`, with `GANGWAY_STEERINGS=200`, which takes 15 minutes).

@@ -59,6 +59,7 @@ class DomainReconciler {
   bool is_redefined(guest::DomainHost& host, const std::string& uuid,
                     const proto::DomainNote& note) const;  // it blocks
   Task<> undefine(std::string guest, std::string uuid);
+  Task<bool> was_migrated(const proto::GuestRecord& record);  // away from here, by others
   Task<bool> was_stopped(std::string guest, std::string uuid);
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);

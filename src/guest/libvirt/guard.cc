@@ -41,7 +41,8 @@ started)
         {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
-    [ -e "$permit.arrival" ] && touch "$permit.ended"
+    [ -e "$permit.arrival" ] && touch "$permit.ended" &&
+        grep -qs "^  <job .* phase='confirm3'" "$status" && touch "$permit.migrated"
     if [ -e "$permit.finishing" ]; then
         if grep -qs "^<domstatus .*reason='migration'" "$status" && ! grep -qs "async='migration out'" "$status"
         then cp "$permit.arrival" "$permit.unfinished"

@@ -112,17 +112,22 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
-// Leaves out the last serial of each role, since a machine's two daemons may have one name. Those
-// that an earlier release issued have no known role, and any later one supersedes them.
+// Leaves out the last serial. A machine's two daemons may have one name, so if that is a daemon's,
+// this also leaves out the other daemon's last. An earlier release did not record roles.
 void drop_current(std::vector<uint64_t>& serials, const Path& roles_file) {
+  using Role = net::Identity::Role;
   std::map<uint64_t, std::string> roles;
   std::istringstream lines(std::filesystem::exists(roles_file) ? read_file(roles_file) : "");
   std::string role;
   for (uint64_t serial = 0; lines >> std::hex >> serial >> role;) roles[serial] = role;
-  std::map<std::string, uint64_t> current;
-  for (const uint64_t serial : serials) current[roles[serial]] = serial;
-  if (!roles[serials.back()].empty()) current.erase("");
-  for (const auto& [each, serial] : current) std::erase(serials, serial);
+  const std::string last = roles[serials.back()];
+  serials.pop_back();
+  const std::string_view host = net::name_of(Role::kHost), control = net::name_of(Role::kControl);
+  if (last != host && last != control) return;
+  const auto other = std::find_if(serials.rbegin(), serials.rend(), [&](uint64_t serial) {
+    return roles[serial] == (last == host ? control : host);
+  });
+  if (other != serials.rend()) serials.erase(std::next(other).base());
 }
 
 }  // namespace

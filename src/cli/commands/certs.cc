@@ -101,8 +101,9 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
 
   command = add_to_certs("revoke", "Add names' certificates to DIR/revoked.pem", revoke);
   command->add_option("NAME", options->names, "Whose certificates")->required();
-  command->add_flag("--superseded", options->superseded,
-                    "Keep each name's latest certificate of each role valid");
+  command->add_flag(
+      "--superseded", options->superseded,
+      "Keep each name's latest certificate valid; for a machine, that of each daemon");
 }
 
 }  // namespace gangway::cli

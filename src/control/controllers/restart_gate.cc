@@ -45,13 +45,14 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
     if (!awaited.empty()) return {.awaited = std::move(awaited)};
   }
   // A site that returns from a blackout with one host dead must start the other hosts' domains. If
-  // a domain had been stopped or migrated, the guard on its own host would have noted that.
+  // a domain had been stopped or migrated, the guard on its own host would have noted that. But
+  // only the store knows of a restart while that host was off, and a backup may lack it.
   const std::string& other = guest.also_runs_on();
   const bool is_vouched_for =
-      found->guarded.contains(home) &&
+      found->guarded.contains(home) && !guest.restart().has_from_backup() &&
       (other.empty() || found->answered->contains(other) || fencing_.is_known_off(other));
   if (!of_silent.empty() && !is_vouched_for) return {.awaited = of_silent};
-  if (guest.restart().has_from_backup() && !is_vouched_for) {
+  if (guest.restart().has_from_backup()) {
     if (std::string awaited = awaited_of_unlisted(guest, *found); !awaited.empty())
       return {.awaited = std::move(awaited)};
   }

@@ -155,6 +155,30 @@ Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
   co_await control::forget_host(reconciler->cluster, request.host(), actor);
 }
 
+// A guest that was down in the backup may have been started anywhere since. One that is lost later
+// gets the same note from its host's PowerRecord.
+static Task<> note_backup_in_lost_guests(ClusterView& cluster, proto::StoreMark latest) {
+  const auto& guests = cluster.ledger.guests;
+  const auto is_lost = [&](const std::string& name) {
+    const proto::GuestRecord* guest = guests.find(name);
+    return guest != nullptr && guest->has_restart() &&
+           guest->state() != proto::GuestRecord::RUNNING;
+  };
+  Names lost;
+  for (const auto& [name, stored] : guests.all()) {
+    if (is_lost(name)) lost.insert(name);
+  }
+  for (const std::string& name : lost) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+      if (!is_lost(name)) return {};
+      ledger::Effect noted{.guest = *guests.find(name)};
+      noted.guest->mutable_restart()->mutable_from_backup()->set_hosts(latest.hosts());
+      cluster.records.stage(transaction, name, guests.revision(name), noted);
+      return {};
+    });
+  }
+}
+
 Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const std::string id = store_name(ledger_.lineage.latest().store());
@@ -169,6 +193,7 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
     reply.add_hosts(host);
     if (dispute.record.mark().revision() >= latest.revision()) latest = dispute.record.mark();
   }
+  if (!reply.hosts().empty()) co_await note_backup_in_lost_guests(reconciler->cluster, latest);
   // These may have disputed it too, and may run guests that it has elsewhere.
   std::vector<std::string> silent;
   for (const auto& [host, stored] : ledger_.hosts.all()) {

@@ -1,0 +1,73 @@
+"""A guest's host has lost power, and the guest waits for room when the backup is taken. A rack is added for
+it, and it starts there. The store is lost, and the backup is accepted while the daemon of the guest's host
+is down. Only a guest that is stopped after the acceptance waits for hosts that the backup lacks, so this
+one is started a second time. With `control` the backup is taken before the loss of power.
+"""
+
+# Breaks: A5, C1
+
+import shutil
+from pathlib import Path
+
+from common import ask, attempt, lab_up
+from gangway_lab import processes
+from harness import scenario, vms, wait_for
+from ops import B, B2, CONTROL, WITH_TRIGGER, judge, within
+from test_wrong_store import disputing
+
+GUEST = "web-0001"
+
+
+def copy_store(lab, source, target):
+    """The control hosts lose power meanwhile."""
+    for name in CONTROL:
+        lab.command("strike", "power-loss", name)
+    for name in CONTROL:
+        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
+        shutil.rmtree(places[target], ignore_errors=True)
+        shutil.copytree(places[source], places[target])
+    for name in CONTROL:
+        lab.command("undo", "power-loss", name)
+
+
+def case():
+    with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2)), "--witness") as lab:
+        vm = lambda: lab.vms()[GUEST]
+        source = vm()["host"]
+        (neighbour,) = {"r01-h01", "r01-h02"} - {source}
+        for host in (B, B2):  # the lab has started r02 already
+            lab.command("strike", "kill", host)
+        for host in (B, B2):
+            wait_for(lambda: attempt(lab, "host", "forget", host)[0] == 0)
+        lab.gangway("cordon", neighbour)
+        if not WITH_TRIGGER:
+            copy_store(lab, "live", "backup")
+        lab.command("strike", "power-loss", source)
+        wait_for(lambda: "room" in vm()["last_error"])
+        if WITH_TRIGGER:
+            copy_store(lab, "live", "backup")
+        lab.command("undo", "kill")
+        wait_for(lambda: vm()["state"] == "running" and vm()["host"] in (B, B2))
+        wait_for(lambda: sum(host["live"] for host in ask(lab, "host", "list")) == 3)
+        for host in (neighbour, B, B2):
+            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
+            mark.unlink(missing_ok=True)
+            wait_for(mark.exists)  # so each has seen more than the backup has
+        lab.command("strike", "kill", vm()["host"])
+        copy_store(lab, "backup", "live")
+        wait_for(lambda: len(disputing(lab)) == 2)
+        print("before the acceptance:", vm()["state"])
+        lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+
+        def hosts():
+            spec = str(lab.layout.guest_spec(GUEST))  # another process may have a dead one's id
+            lines = lab.log(GUEST)
+            return sorted({e["host"] for e in lines if spec in processes.arguments(e["pid"])})
+
+        assert hosts()
+        within(30, lambda: len(hosts()) > 1)
+        print("vm list:", {key: vm()[key] for key in ("host", "state", "last_error")})
+        return len(hosts()) > 1, f"the guest runs on {hosts()}"
+
+
+judge(case)

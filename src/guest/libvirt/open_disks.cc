@@ -167,6 +167,7 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
     disk.facts.set_name(name);
     disk.facts.set_identity(*identity);
     disk.facts.set_written(written);
+    if (written) disk.target = name.substr(name.rfind(' ') + 1);
     if (!written) disk.facts.set_bytes(size_of(disk.descriptor));
     return disks.emplace_back(std::move(disk));
   };

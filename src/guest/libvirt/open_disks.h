@@ -17,6 +17,7 @@ struct OpenDisk {
   Path path;        // on this host; empty for a volume on the network
   Path descriptor;  // QEMU's, under /proc
   bool is_data_file = false;
+  std::string target;  // of its disk, if the guest writes to this file
 };
 
 // A qcow2 image may keep its data in another file, which older versions of libvirt know nothing of.

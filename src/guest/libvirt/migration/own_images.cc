@@ -9,6 +9,7 @@
 #include <fstream>
 #include <future>
 #include <iomanip>
+#include <ranges>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -16,6 +17,7 @@
 #include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/obstacles.h"
 #include "guest/process/procfs.h"
 
 namespace gangway::guest::libvirt {
@@ -33,6 +35,7 @@ struct Image {
   gid_t group = 0;
   std::string path;
   std::string link;
+  unsigned index = 0;  // see indexes_in(); 0 if it is not known
 
   // Where the file that has taken its path waits.
   Path aside() const {
@@ -80,6 +83,20 @@ bool writes_to(const Process& qemu, const std::optional<FileId>& id) {
   return writes && qemu.is_alive();
 }
 
+// libvirt numbers each image that it gives to a QEMU, and never uses a number again. Returns the
+// number of each disk's top image, by the disk's target, or nothing if that QEMU has no status.
+std::optional<std::map<std::string, unsigned>> indexes_in(const Path& status_file,
+                                                          const Process& qemu) {
+  pugi::xml_document status;
+  if (!qemu.is_alive() || !status.load_file(status_file.c_str())) return std::nullopt;
+  std::map<std::string, unsigned> indexes;
+  for (const pugi::xpath_node& disk : status.select_nodes("domstatus/domain/devices/disk")) {
+    indexes[disk.node().child("target").attribute("dev").value()] =
+        disk.node().child("source").attribute("index").as_uint();
+  }
+  return indexes;
+}
+
 // Or it would be taken for one that has replaced the image in this attempt, and get its path.
 void rename_old_aside(const Image& image) {
   struct stat status{};
@@ -109,6 +126,7 @@ Image image_at(const Path& path, const struct stat& status, const std::string& u
 struct OwnImages::State {
   const Path list;
   const std::string uuid;
+  const Path status_file;
   const Process qemu;
   std::mutex mutex;                    // for the list, and the next two
   std::map<FileId, File> descriptors;  // they keep the images that have no link
@@ -120,6 +138,8 @@ struct OwnImages::State {
     for (Image each; lines >> each.id.first >> each.id.second >> each.owns_link >>
                      each.is_squashed >> each.user >> each.group >> std::quoted(each.path) >>
                      std::quoted(each.link);) {
+      each.index = 0;
+      if (lines.peek() == ' ') lines >> each.index;
       images.push_back(each);
     }
     return images;
@@ -130,9 +150,15 @@ struct OwnImages::State {
     for (const Image& each : images) {
       text << each.id.first << ' ' << each.id.second << ' ' << each.owns_link << ' '
            << each.is_squashed << ' ' << each.user << ' ' << each.group << ' '
-           << std::quoted(each.path) << ' ' << std::quoted(each.link) << '\n';
+           << std::quoted(each.path) << ' ' << std::quoted(each.link) << ' ' << each.index << '\n';
     }
     replace_unsynced_file(list, text.str());
+  }
+
+  // Whether libvirt has taken the image from its disk on purpose, as it may while no daemon runs.
+  bool is_retired(const Image& image) const {
+    const auto indexes = image.index == 0 ? std::nullopt : indexes_in(status_file, qemu);
+    return indexes && std::ranges::count(std::views::values(*indexes), image.index) == 0;
   }
 
   // It does nothing if QEMU will not open the path again, or already writes to the other file.
@@ -141,6 +167,7 @@ struct OwnImages::State {
     if (!has_lost_its_path(image)) return true;
     const std::optional<FileId> other = file_id(image.path);
     owner.reset();
+    if (is_retired(image)) return true;
     const bool is_another_disk = std::ranges::count(read(), other, &Image::id) != 0;
     if (!qemu.is_alive() || (!is_another_disk && writes_to(qemu, other))) return true;
     if (!is_saving && writes_to(qemu, image.id)) return true;
@@ -174,6 +201,13 @@ struct OwnImages::State {
     Path other = is_aside ? image.aside() : Path(image.path);
     const std::optional<FileId> other_id = file_id(other);
     owner.reset();
+    if (is_retired(image)) {
+      spdlog::warn(
+          "the domain has been given another image since a move began, and no longer writes to "
+          "the one that was at {}. Delete {}* if you do not need that one: uuid={}",
+          image.path, image.link, uuid);
+      return true;
+    }
     const bool has_own = writes_to(qemu, image.id);
     const bool is_lost = !has_own && writes_to(qemu, other_id);
     const bool gives_path = is_aside && is_in_place && (has_own || was_put_back_in_vain(image));
@@ -185,22 +219,28 @@ struct OwnImages::State {
       kept = fmt::format("/proc/{}/fd/{} until this daemon ends", ::getpid(),
                          ::fcntl(descriptors[image.id].descriptor(), F_DUPFD_CLOEXEC, 0));
     }
+    const char* warning = is_lost ? ". QEMU has opened that one, so do not resume the domain"
+                          : qemu.is_alive() ? ""
+                                            : ". The domain has stopped, and if a block job had "
+                                              "ended before that, its own image is out of date";
     spdlog::error(
         "{} was replaced or deleted during a move. The guest's own image is {}, and the "
         "other file is {}{}: uuid={}",
-        image.path, kept, other_id ? other.string() : "gone",
-        is_lost ? ". QEMU has opened that one, so do not resume the domain" : "", uuid);
+        image.path, kept, other_id ? other.string() : "gone", warning, uuid);
     return !is_lost;
   }
 };
 
-OwnImages::OwnImages(const Path& directory, std::string uuid, Process qemu)
-    : state_(std::make_shared<State>(directory / "images", std::move(uuid), std::move(qemu))) {}
+OwnImages::OwnImages(const Path& directory, const proto::LibvirtDomain& domain, Process qemu)
+    : state_(std::make_shared<State>(directory / "images", domain.uuid(),
+                                     Path(kStateDirectory) / (domain.name() + ".xml"),
+                                     std::move(qemu))) {}
 
 // A block device is left out, since QEMU has its own node for it.
 void OwnImages::list(const std::vector<OpenDisk>& disks, bool makes_links) const {
   const auto is_listed = run([disks, makes_links](State& state) {
     std::vector<Image> images;
+    auto indexes = indexes_in(state.status_file, state.qemu);
     for (const OpenDisk& disk : disks) {
       if (!disk.facts.written() || disk.path.empty()) continue;
       File file = File::open(disk.descriptor, O_PATH);
@@ -209,6 +249,7 @@ void OwnImages::list(const std::vector<OpenDisk>& disks, bool makes_links) const
       const bool is_squashed = ::access(disk.descriptor.c_str(), W_OK) != 0;
       Image& image = images.emplace_back(image_at(disk.path, status, state.uuid, is_squashed));
       image.owns_link = makes_links;
+      if (indexes) image.index = (*indexes)[disk.target];
       const auto owner = image.act_as_owner();
       if (makes_links) rename_old_aside(image);
       if (makes_links) state.descriptors[image.id] = std::move(file);

@@ -6,19 +6,21 @@
 // back at its path before QEMU opens it. The other file gets that path again afterwards, so all is
 // as if there had been no move.
 //
-// The images are listed in the instance's directory, so that a later daemon knows them. Any thread
-// may call. No call waits long for storage that hangs, and only the first two throw.
+// The images are listed in the instance's directory, so that a later daemon knows them. An image
+// counts only until a snapshot or a block job gives its disk another. Any thread may call. No call
+// waits long for storage that hangs, and only the first two throw.
 #pragma once
 
 #include <mutex>
 
 #include "guest/libvirt/open_disks.h"
+#include "proto/ledger.pb.h"
 
 namespace gangway::guest::libvirt {
 
 class OwnImages {
  public:
-  OwnImages(const Path& directory, std::string uuid, Process qemu);
+  OwnImages(const Path& directory, const proto::LibvirtDomain& domain, Process qemu);
 
   // One of these comes first. The source makes the links, and the destination only uses them.
   void keep(const std::vector<OpenDisk>& disks) const { list(disks, /*makes_links=*/true); }

@@ -26,6 +26,20 @@ bool is_behind_same_cordons(const Records& records, const proto::DrainRecord& dr
                            !records.place(host).cordoned());
 }
 
+// A domain's needs are those of its former host until its owner has described it. They then name
+// the firmware variables and the TPM that it has left there.
+std::string why_not_boot(const ClusterView& cluster, const proto::GuestRecord& guest,
+                         const std::string& host) {
+  const auto is_local_state = [](const std::string& need) {
+    return need.starts_with("state local-");
+  };
+  if (host == guest.defined_by() &&
+      std::ranges::any_of(guest.definition().libvirt().boot_needs(), is_local_state)) {
+    return "has only the firmware variables or the TPM that it left behind there";
+  }
+  return cluster.libvirt.why_not_boot(guest.definition(), host);
+}
+
 }  // namespace
 
 std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
@@ -52,8 +66,7 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
         !cluster.has_disk_for(guest.definition(), host)) {
       return false;
     }
-    if (host != guest.owner() && !cluster.libvirt.why_not_boot(guest.definition(), host).empty())
-      return false;
+    if (host != guest.owner() && !why_not_boot(cluster, guest, host).empty()) return false;
     // Its room on its owner is still counted as taken.
     return is_own ? !owner_is_off : cluster.fits(guest.definition(), host);
   };
@@ -97,7 +110,7 @@ std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& d
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
     if (host == domain.owner()) continue;
     reason = cluster.libvirt.judge(domain.definition(), host).reason;
-    if (reason.empty()) reason = cluster.libvirt.why_not_boot(domain.definition(), host);
+    if (reason.empty()) reason = why_not_boot(cluster, domain, host);
     if (!reason.empty()) return fmt::format("{}; {} {}", awaited, host, reason);
   }
   return awaited;

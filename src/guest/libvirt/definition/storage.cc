@@ -17,7 +17,7 @@ namespace {
 
 using procfs::first_line;
 
-constexpr std::string_view kLocal = "local-";
+constexpr std::string_view kLocal = "local-";  // control/controllers/restart_host.cc knows it too
 
 std::string word_for(std::string_view text) { return fmt::format("{:x}", page::hash_text(text)); }
 std::string numbers_of(dev_t device) { return fmt::format("{}:{}", major(device), minor(device)); }

@@ -21,28 +21,31 @@ constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 // that Gangway ends: see Hold::note_end_of_spare(). Neither is a stop of the guest. A guest may run
 // without a permit, if its daemon died in a hold or run_dir has been emptied. For the end of an
 // arriving copy, see DomainNotes::was_resumable(). Once that has ended, the next start is no
-// move's.
+// move's. Its last XML is kept for its definition, since its disks may have moved.
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
 # It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot,
 # and that one runs which gangwayd has yet to see, so that Gangway does.
 case "$2 $3" in "prepare begin" | "started begin" | "stopped end") ;; *) exit 0 ;; esac
-uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+xml=$(cat)
+uuid=$(printf '%s\n' "$xml" | sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
 note='{0}'/"$uuid" permit='{1}'/"$uuid"
-spare='{3}'/"$uuid.spare" status="/run/libvirt/qemu/$1.xml"
+spare='{3}'/"$uuid.spare" last='{3}'/"$uuid.last" status="/run/libvirt/qemu/$1.xml"
 [ -n "$uuid" ] || exit 0
 case "$2" in
 prepare)
     [ -e "$note" ] && [ -e "$permit" ] && touch "$permit.starting"
 {2} ;;
 started)
-    rm -f "$permit.starting" "$permit.migrated" "$spare"
+    rm -f "$permit.starting" "$permit.migrated" "$spare" "$last"
     {{ [ -e "$permit.arrival" ] && [ ! -e "$permit.ended" ]; }} ||
         {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
     [ -e "$permit.arrival" ] && touch "$permit.ended" &&
         grep -qs "^  <job .* phase='confirm3'" "$status" && touch "$permit.migrated"
+    [ -e "$permit.finishing" ] && [ ! -e "$last" ] && mkdir -p -m 700 '{3}' &&
+        printf '%s\n' "$xml" >"$last.new" && mv "$last.new" "$last"
     if [ -e "$permit.finishing" ]; then
         if grep -qs "^<domstatus .*reason='migration'" "$status" && ! grep -qs "async='migration out'" "$status"
         then cp "$permit.arrival" "$permit.unfinished"

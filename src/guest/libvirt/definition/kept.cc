@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/moved_disks.h"
 #include "guest/libvirt/definition/tpm.h"
+#include "guest/libvirt/hold.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -137,10 +138,15 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
   return where;
 }
 
-std::string as_it_runs(const DomainHandle& domain, const std::string& xml,
-                       const proto::SavedDomain& saved) {
-  if (!domain || check(virDomainIsActive(domain.get())) == 0) return xml;
-  return with_moved_disks(xml, saved, xml_of(domain, VIR_DOMAIN_XML_SECURE));
+// libvirt's hook keeps the last XML of an arrival that has stopped before it was defined.
+std::string as_it_ran(virConnectPtr connection, const std::string& uuid, const std::string& xml,
+                      const proto::SavedDomain& saved) {
+  if (const DomainHandle domain = find_domain(connection, uuid)) {
+    const std::string live = xml_of(domain, VIR_DOMAIN_XML_SECURE);
+    if (parse_xml(live).child("domain").attribute("id")) return with_moved_disks(xml, saved, live);
+  }
+  const Path last = Path(kBesideLibvirt) / (uuid + ".last");
+  return fs::exists(last) ? with_moved_disks(xml, saved, read_file(last)) : xml;
 }
 
 }  // namespace
@@ -204,10 +210,11 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
   const std::string kept = domain ? set_aside(domain, uuid) : "";
   if (!xml.empty()) {
     // A snapshot just before the definition exists would be missed, so this looks again after it.
-    for (std::string defined, wanted = as_it_runs(domain, xml, saved); wanted != defined;) {
+    for (std::string defined, wanted = as_it_ran(connection, uuid, xml, saved);
+         wanted != defined;) {
       domain.reset(check(virDomainDefineXML(connection, wanted.c_str())));
       defined = wanted;
-      wanted = as_it_runs(domain, defined, saved);
+      wanted = as_it_ran(connection, uuid, defined, saved);
     }
     check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   } else if (domain && check(virDomainIsPersistent(domain.get())) != 0) {

@@ -79,6 +79,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     if (found.saved.persistent()) host.add_for_next_boot(parse_xml(next).first_child(), needs);
     libvirt.mutable_needs()->Add(needs.begin(), needs.end());
     found.disks = written_disks(connection, parse_xml(next).first_child());
+    note_idle_overlays(connection, live.first_child(), found.saved);
     // A destination checks the XML of both for itself. These needs foretell its answer.
     std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
     accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
@@ -225,30 +226,33 @@ class Host final : public DomainHost {
 
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
             uint64_t last_run) override {
-    connection_.call("starting a domain", uuid, kStartTimeout,
-                     [=, allowed = allowed_for(saved)](virConnectPtr to) {
-                       const DomainHandle known = find_domain(to, uuid);
-                       if (known && check(virDomainIsActive(known.get())) != 0) return;
-                       if (known && from == From::kOwn) {
-                         check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
-                         remove_old_marks(to, saved, uuid, last_run);
-                         return remove_left_links(to, known);
-                       }
-                       const std::string xml =
-                           with_lasting_tpm(checked_xml(to, unpack_xml(saved), uuid, allowed));
-                       const auto disks = written_disks(to, parse_xml(xml).first_child());
-                       refuse_covered_disks(disks);
-                       refuse_marked_disks(disks, uuid, last_run);
-                       const DomainHandle made(
-                           check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
-                       try {
-                         check_followed_files(to, made, allowed);
-                       } catch (const std::exception&) {
-                         virDomainDestroy(made.get());
-                         throw;
-                       }
-                       remove_left_links(to, made);
-                     });
+    // A transient domain has no definition here. What this host wrote as it last ran it is as good.
+    const bool is_own_xml = from == From::kOwn && saved.author() == name_;
+    connection_.call(
+        "starting a domain", uuid, kStartTimeout,
+        [=, allowed = allowed_for(saved)](virConnectPtr to) {
+          const DomainHandle known = find_domain(to, uuid);
+          if (known && check(virDomainIsActive(known.get())) != 0) return;
+          if (known && from == From::kOwn) {
+            check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
+            remove_old_marks(to, saved, uuid, last_run);
+            return remove_left_links(to, known);
+          }
+          const std::string xml = with_lasting_tpm(
+              is_own_xml ? unpack_xml(saved) : checked_xml(to, unpack_xml(saved), uuid, allowed));
+          const auto disks = written_disks(to, parse_xml(xml).first_child());
+          refuse_covered_disks(disks, saved);
+          refuse_marked_disks(disks, uuid, last_run);
+          const DomainHandle made(
+              check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
+          try {
+            if (!is_own_xml) check_followed_files(to, made, allowed);
+          } catch (const std::exception&) {
+            virDomainDestroy(made.get());
+            throw;
+          }
+          remove_left_links(to, made);
+        });
   }
 
   // As a call it has a time limit. Storage that hangs must not hold up the domain's other calls.

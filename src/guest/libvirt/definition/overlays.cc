@@ -5,9 +5,14 @@
 
 #include <deque>
 #include <fstream>
+#include <map>
+#include <mutex>
 
+#include "base/lists.h"
 #include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/obstacles.h"
+#include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -70,9 +75,24 @@ fs::directory_iterator entries_of(const Path& directory) {
   return entries;
 }
 
+enum class Idle { kWhileUnchanged, kScratch };
+
+// A word that stands for this file on any host. Empty if there is none.
+std::string word_for(const Path& image, Idle idle) {
+  struct stat status{};
+  bool exists = false;
+  as_root_or_owner(image, [&] { return exists = ::stat(image.c_str(), &status) == 0; });
+  if (!exists) return "";
+  const timespec written = idle == Idle::kScratch ? timespec{} : status.st_mtim;
+  std::error_code unseen;
+  const std::string name = fs::canonical(image, unseen).filename();
+  return fmt::format("{:x}", page::hash_text(fmt::format("{} {} {} {}", name, status.st_ino,
+                                                         written.tv_sec, written.tv_nsec)));
+}
+
 // Returns an image that has the disk as its backing file, or an empty path. The nearest directories
 // come first. An overlay that is older than its disk has been committed or given up.
-Path find_overlay(const Path& disk) {
+Path find_overlay(const Path& disk, const proto::SavedDomain& saved) {
   std::error_code error;
   const auto written = fs::last_write_time(disk, error);
   if (error || !fs::is_regular_file(disk, error)) return {};
@@ -81,7 +101,9 @@ Path find_overlay(const Path& disk) {
     if (!entry.is_regular_file(error) || entry.last_write_time(error) < written - kFlushTime)
       return false;
     const Path backing = backing_file_of(entry.path());
-    return !backing.empty() && file_id(backing) == id;
+    return !backing.empty() && file_id(backing) == id &&
+           !has(saved.idle_overlays(), word_for(entry.path(), Idle::kWhileUnchanged)) &&
+           !has(saved.idle_overlays(), word_for(entry.path(), Idle::kScratch));
   };
 
   // These two differ if the disk is a link.
@@ -124,9 +146,48 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
   return disks;
 }
 
-void refuse_covered_disks(const std::set<Path>& disks) {
+void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
+  constexpr size_t kMaxDomains = 16384;
+  constexpr int kMaxListed = 64;
+  // The disks that each domain has written, with the word of each as it was left.
+  static std::mutex mutex;
+  static auto& known = *new std::map<std::string, std::map<Path, std::string>>;
+  if (!live.attribute("id")) return;
+  const auto add = [&](const std::string& word) {
+    if (!word.empty() && saved.idle_overlays_size() < kMaxListed) saved.add_idle_overlays(word);
+  };
+
+  pugi::xml_document status;
+  status.load_file(fmt::format("{}/{}.xml", kStateDirectory, live.child_value("name")).c_str());
+  for (const auto& scratch : status.select_nodes("domstatus/backups//disk/scratch/@file"))
+    add(word_for(scratch.attribute().value(), Idle::kScratch));
+
+  std::unique_lock lock(mutex);
+  const std::map<Path, std::string> before = known[live.child_value("uuid")];
+  lock.unlock();
+  std::map<Path, std::string> after;
+  for (const Path& disk : written_disks(connection, live)) after[disk] = "";
+  std::set<Path> backing_files;
+  for (const auto& file : live.select_nodes("devices/disk//backingStore/source/@file"))
+    backing_files.insert(file.attribute().value());
+  for (const auto& [image, left_as] : before) {
+    if (after.contains(image)) continue;
+    if (backing_files.contains(image)) {
+      after[image] = "";
+      continue;
+    }
+    const std::string word = word_for(image, Idle::kWhileUnchanged);
+    if (word.empty() || (!left_as.empty() && word != left_as)) continue;
+    add(after[image] = word);
+  }
+  lock.lock();
+  if (known.size() > kMaxDomains) known.clear();
+  known[live.child_value("uuid")] = std::move(after);
+}
+
+void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain& saved) {
   for (const Path& disk : disks) {
-    const Path overlay = find_overlay(disk);
+    const Path overlay = find_overlay(disk, saved);
     if (overlay.empty()) continue;
     throw Error(Error::kCorrupt,
                 "its disk {:.150} has an overlay, {:.150}, that its last known definition lacks. "

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "guest/libvirt/connection.h"
+#include "proto/domains.pb.h"
 
 namespace gangway::guest::libvirt {
 
@@ -14,6 +15,12 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain);
 // Throws Error::kCorrupt if one of these disks has become the backing file of an image on the same
 // file system, as after a snapshot that the store has not heard of. To write to the disk would
 // corrupt that image. The search goes outwards from each disk, and has a limit. It blocks.
-void refuse_covered_disks(const std::set<Path>& disks);
+void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain& saved = {});
+
+// Lists the images that the search is to pass over: the scratch files of the domain's backup, and
+// the overlays that it has left since this daemon first saw it, for as long as nobody writes to
+// them. Their headers and times cannot tell them from an overlay in use. `live` is the domain's
+// <domain>. For the work of a Connection's call.
+void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved);
 
 }  // namespace gangway::guest::libvirt

@@ -192,6 +192,7 @@ Task<> Agent::run() {
   }));
   co_await guests_.adopt_all();
   check_boot_id(settings_, !guests_.all().empty());
+  if (domains_) domains_->watch();
   if (!guests_.all().empty()) co_await try_await(member_.find_grantor());
   co_await registration_.make();
   moves_.is_ready = true;

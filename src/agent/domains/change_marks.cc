@@ -24,13 +24,25 @@ void ChangeMarks::note_published(const guest::LocalGuest& instance,
   if (!found.definition.libvirt().manager().empty()) return;  // Gangway never boots it
   const auto [entry, is_new] = published_.try_emplace(instance.instance());
   Published& domain = entry->second;
-  if (is_new) domain.marked = found.disks;  // by an earlier daemon
+  if (std::exchange(domain.is_earlier, false) || is_new)
+    domain.marked.insert(found.disks.begin(), found.disks.end());  // by an earlier daemon
   domain.uuid = found.definition.libvirt().uuid();
   domain.stamp = found.stamp;
   domain.digest = digest_of(found);
   domain.is_marked &= domain.disks == found.disks;
   domain.disks = found.disks;
   domain.mark_at = Time::max();
+}
+
+void ChangeMarks::note_earlier(const guest::LocalGuest& instance,
+                               const DomainHost::Description& found, uint64_t stamp) {
+  if (!found.definition.libvirt().manager().empty()) return;
+  published_[instance.instance()] = {.uuid = found.definition.libvirt().uuid(),
+                                     .stamp = stamp,
+                                     .digest = digest_of(found),
+                                     .disks = found.disks,
+                                     .is_earlier = true};
+  note_stamp(instance, found.stamp);
 }
 
 void ChangeMarks::note_described(const guest::LocalGuest& instance,

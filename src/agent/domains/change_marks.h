@@ -12,9 +12,16 @@ class ChangeMarks {
  public:
   ChangeMarks(Libvirt& libvirt, LocalGuests& guests) : libvirt_(libvirt), guests_(guests) {}
 
-  // The ledger has this description. The other two calls compare with it.
+  // The ledger has this description. note_described() and note_stamp() compare with it.
   void note_published(const guest::LocalGuest& instance,
                       const guest::DomainHost::Description& found);
+  // For a domain that this daemon has not published. The ledger has the definition of that stamp.
+  // It removes no mark, since an earlier daemon may have written one for a good reason.
+  void note_earlier(const guest::LocalGuest& instance, const guest::DomainHost::Description& found,
+                    uint64_t stamp);
+  bool knows(const guest::LocalGuest& instance) const {
+    return published_.contains(instance.instance());
+  }
   void note_described(const guest::LocalGuest& instance,
                       const guest::DomainHost::Description& found);
   void note_stamp(const guest::LocalGuest& instance, uint64_t stamp);
@@ -32,6 +39,7 @@ class ChangeMarks {
     bool is_marked = false;      // all of `disks` have one
     Time next_try = Time::min();
     bool has_failed = false;
+    bool is_earlier = false;  // it is known only by note_earlier()
   };
 
   Task<> set(uint64_t instance, Published& domain, bool is_changed);

@@ -25,6 +25,7 @@ class Domains {
         hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
 
   void route(rack::Member& member, const std::string& answer_key);
+  void watch();  // once the guests are adopted
   void start();  // once the host is registered
   DomainReconciler& reconciler() { return reconciler_; }
   const DomainWatcher& watcher() const { return watcher_; }

@@ -25,6 +25,10 @@ constexpr Duration kLateCalls = 1min;
 
 Task<> DomainWatcher::run() {
   spawn("watching libvirt's files", notice_changes());
+  for (Duration wait = kListInterval; !is_registered_; wait = kReadInterval) {
+    co_await registered_.until([&] { return is_registered_; }, now() + wait);
+    if (!is_registered_) co_await try_await(watch_unregistered());
+  }
   bool failing = false;
   for (Time next_reminder = now();; co_await sleep(kListInterval)) {
     for (const auto& instance : guests_.all()) {
@@ -46,6 +50,34 @@ Task<> DomainWatcher::run() {
     if (std::exchange(failing, error.has_value()) == failing) continue;
     error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
   }
+}
+
+void DomainWatcher::on_registered() {
+  is_registered_ = true;
+  registered_.notify();
+}
+
+// A daemon that starts on a host which is cut off may stay so for long.
+Task<> DomainWatcher::watch_unregistered() {
+  co_await keep_guard();
+  for (const auto& instance : guests_.all()) {
+    const std::string uuid = instance->definition().libvirt().uuid();
+    if (uuid.empty() || !is_settled(*instance) || is_registered_) continue;
+    const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
+    if (!found) continue;
+    co_await learn_what_was_published(*instance, *found);
+    marks_.note_described(*instance, *found);
+  }
+}
+
+// An earlier daemon has published the domain, or its source has.
+Task<> DomainWatcher::learn_what_was_published(const guest::LocalGuest& instance,
+                                               const DomainHost::Description& found) {
+  if (marks_.knows(instance)) co_return;
+  const DomainNotes::Stamp known =
+      co_await blocking().run([&] { return notes_.stamp(found.definition.libvirt().uuid()); });
+  if (known.instance != instance.instance() || marks_.knows(instance)) co_return;
+  marks_.note_earlier(instance, found, known.stamp);
 }
 
 // It goes on while libvirtd does not answer, since a change may then have to be marked.
@@ -71,7 +103,7 @@ Task<> DomainWatcher::notice_changes() {
       if (!instance || !is_settled(*instance)) continue;
       // Even if it has stopped: it may be changed and started again before the ledger hears.
       marks_.note_stamp(*instance, current.definition);
-      if (!instance->vmm().is_alive()) continue;
+      if (!instance->vmm().is_alive() || !is_registered_) continue;
       Seen& seen = seen_[uuid];
       if (seen.stamps == current && seen.instance == instance->instance()) continue;
       if (seen.stamps != current && seen.looking) next = {};  // that look may have missed it
@@ -287,6 +319,7 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   if (!reconciler_.is_defined(*instance)) throw Error(Error::kConflict, "it has only just arrived");
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
   if (!found || !instance->vmm().is_alive()) throw Error(Error::kNotFound, "it has stopped");
+  co_await learn_what_was_published(*instance, *found);
   marks_.note_described(*instance, *found);
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();

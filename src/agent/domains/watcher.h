@@ -25,7 +25,8 @@ class DomainWatcher {
         reconcile_soon_(std::move(reconcile_soon)),
         abandoned_(libvirt, notices, ledger) {}
 
-  Task<> run();  // never returns
+  Task<> run();          // never returns
+  void on_registered();  // until then it only keeps the guard, and marks changes
 
   // Is told whether any domain has a change that the store cannot be told of.
   std::function<void(bool)> on_unpublished = [](bool) {};
@@ -63,6 +64,9 @@ class DomainWatcher {
   };
 
   Task<> notice_changes();
+  Task<> watch_unregistered();
+  Task<> learn_what_was_published(const guest::LocalGuest& instance,
+                                  const guest::DomainHost::Description& found);
   Task<> note_stops(const std::set<std::string>& active,
                     const std::set<std::string>& running_before);
   Task<> mark_outdated(std::shared_ptr<guest::LocalGuest> instance, std::string reason);
@@ -88,7 +92,9 @@ class DomainWatcher {
   const ReconcileSoon reconcile_soon_;
   AbandonedCopies abandoned_;
   ChangeMarks marks_{libvirt_, guests_};
-  Semaphore taking_up_;               // in the store, one host's take-ups would only conflict
+  Semaphore taking_up_;  // in the store, one host's take-ups would only conflict
+  bool is_registered_ = false;
+  CondVar registered_;
   bool is_guarded_ = true;            // run() finds out before it describes any domain
   std::set<std::string> unguarded_;   // the UUIDs whose notes others have removed
   std::map<std::string, Seen> seen_;  // the active domains, by UUID

@@ -71,7 +71,7 @@ Task<Json> Membership::entry_of(std::string name) {
 }
 
 // This write also puts all that the old member ever acknowledged on a majority without it.
-Task<> Membership::take_turn(const std::set<std::string>& answering) {
+Task<> Membership::take_turn(const PeerStates& answering) {
   Transaction take = look_at_turn();
   take.writes[kTurnKey] = settings_.name;
   Outcome outcome = co_await all_.transact(take);
@@ -132,7 +132,21 @@ Task<> Membership::undo_others_rejoin() {
   co_await all_.call("/v3/cluster/member/add", seat.dump());
 }
 
-Task<Membership::Seat> Membership::replace(std::set<std::string> answering) {
+void Membership::check_is_successor(const PeerStates& answering) const {
+  for (const auto& [name, peer] : answering) {
+    const auto listed = peer.members().find(settings_.name);
+    if (!peer.serving() || listed == peer.members().end() ||
+        listed->second == settings_.members.at(settings_.name)) {
+      continue;
+    }
+    throw Error(Error::kConflict,
+                "{0} has {1} at {2}, so this machine does not take that member's place. If this "
+                "one was replaced, stop its daemons; otherwise correct store.members on {0}",
+                name, settings_.name, listed->second);
+  }
+}
+
+Task<Membership::Seat> Membership::replace(PeerStates answering) {
   // A member of this name at another address is the machine that this one replaces.
   const auto is_own = [&](const Json& entry) {
     return is_at(entry, settings_.members.at(settings_.name)) ||
@@ -141,7 +155,11 @@ Task<Membership::Seat> Membership::replace(std::set<std::string> answering) {
   // Checked before the turn is taken, since a member that cannot join would keep it.
   Json others = Json::array();
   for (const Json& entry : co_await entries()) {
-    if (!is_own(entry)) others.push_back(entry);
+    if (!is_own(entry)) {
+      others.push_back(entry);
+    } else if (!is_at(entry, settings_.members.at(settings_.name))) {
+      check_is_successor(answering);
+    }
   }
   configured(others);
 

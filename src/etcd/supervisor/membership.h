@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "etcd/supervisor/quorum_recovery.h"
 #include "etcd/supervisor/supervisor.h"
 #include "proto/store.pb.h"
 
@@ -24,7 +23,10 @@ class Membership {
   // Members take turns at this, from here until finish_rejoin(), so that the store is never more
   // than one voter short. plan_recovery() counts on that. The turn of a supervisor that has long
   // not been among those `answering` is taken from it.
-  Task<Seat> replace(std::set<std::string> answering);
+  //
+  // A member of this name at another address is removed only if no supervisor that serves has that
+  // name at another address than this host's. Otherwise this may be the machine that was replaced.
+  Task<Seat> replace(PeerStates answering);
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
@@ -50,7 +52,8 @@ class Membership {
   Task<Listing> as_seen_by_others();
 
  private:
-  Task<> take_turn(const std::set<std::string>& answering);
+  Task<> take_turn(const PeerStates& answering);
+  void check_is_successor(const PeerStates& answering) const;
   Task<> remove_silent_voter(std::string name);
   Task<> undo_others_rejoin();
   Task<nlohmann::json> entries();

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
+#include <algorithm>
 
 #include "base/bytes.h"
 #include "base/pool.h"
@@ -151,9 +151,7 @@ class Supervisor {
     member_.check_can_start_empty();
     co_await check_log_may_go();
     if (state_id != state_id_) co_return;
-    const auto answering = std::views::keys(peers);
-    const std::set<std::string> names(answering.begin(), answering.end());
-    const Membership::Seat seat = co_await membership_.replace(names);
+    const Membership::Seat seat = co_await membership_.replace(peers);
     if (state_id != state_id_)
       co_return;  // the majority has gone: the recovery leader is in charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
@@ -240,6 +238,7 @@ class Supervisor {
     state.set_running(member_.running());
     state.set_serving(state.running() && serving_);
     state.set_state_id(state_id_);
+    state.mutable_members()->insert(settings_.members.begin(), settings_.members.end());
     state.set_sync_us(to_microseconds(disk_.sync_time()));
     *state.mutable_seen() = files_.seen_history();
     co_return state;

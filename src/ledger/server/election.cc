@@ -61,8 +61,10 @@ Task<> Election::stand() {
   elections.renew(transaction, kHeartbeatName, {});
   const Term term{elections.revision(Ledger::kCoordinator)};
 
-  // An earlier process of this very host is dead, for this one listens on its port.
-  if (coordinator() != nullptr && coordinator()->name() != self_.name()) {
+  // An earlier process of this very host is dead, for this one listens on its port. The name
+  // alone does not show that: a machine that was replaced may have been switched on again.
+  if (coordinator() != nullptr && (coordinator()->name() != self_.name() ||
+                                   coordinator()->api_address() != self_.api_address())) {
     const auto has_beaten = [&] { return elections.revision(kHeartbeatName) != heartbeat; };
     if (co_await ledger_.cache.changed().until(has_beaten, now() + kTimeout)) co_return;
     // If the store itself was unreachable, the coordinator gets a whole new timeout.

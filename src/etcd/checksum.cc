@@ -19,6 +19,13 @@ std::string checksum_of(std::string_view key, std::string_view value) {
   return bytes;
 }
 
+// A release without checksums keeps them as unknown fields. If it clears a place's last field, as
+// `uncordon` does, nothing else is left.
+bool is_emptied_place(std::string_view key, std::string_view value) {
+  while (value.size() >= kSize && value.starts_with(kTag)) value.remove_prefix(kSize);
+  return value.empty() && key.starts_with("/gangway/places/");
+}
+
 }  // namespace
 
 std::string with_checksum(std::string_view key, const std::string& value) {
@@ -33,6 +40,7 @@ bool remove_checksum(std::string_view key, std::string& value) {
     value.erase(0, kSize);
     return true;
   }
+  if (is_emptied_place(key, value)) value.clear();
   if (!value.starts_with(kTag)) return true;
   value[0] = kNoTag;
   return false;

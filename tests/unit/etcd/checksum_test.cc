@@ -48,5 +48,16 @@ TEST(Checksum, RecordsPassBetweenReleasesWithAndWithoutIt) {
   EXPECT_TRUE(host.ParseFromString(value) && host.boot_id() == "another");
 }
 
+TEST(Checksum, AnOlderReleaseCanUncordonAPlace) {
+  const std::string key = "/gangway/places/r01";
+  proto::PlaceRecord place;
+  place.set_cordoned(true);
+  ASSERT_TRUE(place.ParseFromString(with_checksum(key, place.SerializeAsString())));
+  place.set_cordoned(false);
+  std::string value = place.SerializeAsString();
+  EXPECT_TRUE(remove_checksum(key, value));
+  EXPECT_EQ(value, "");
+}
+
 }  // namespace
 }  // namespace gangway::etcd

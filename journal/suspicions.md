@@ -20,6 +20,8 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **`GangwayGuestsRefused` misses the earlier of two overlapping drains.** No longer: a drain that ended after the latest began has metrics too (`api/metrics.cc`).
 - **`vm delete` and `image prune` fail after their first batch.** No longer for bad input: both judge every name before they change any. A guest that changes between two batches can
   still fail the rest. The events then name what was done, and the command is safe to repeat.
+- **A repeated `gangway vm delete` exits with 2.** That is meant. "One that is gone already is no error" is the API's promise, and holds, so the command's own retries are safe. The command first checks
+  its names, since a mistyped one would be reported as deleted while the guest runs on. It then changes nothing, and names the guest (`test_hosts_cordons_groups_and_a_racks_own_cap`).
 - The other three were real: [a drain that never began](bugs/questions-about-lost-domains-stall-a-drain.md), [the web page](bugs/web-page-hides-trouble.md), and
   [a member with a DNS name](bugs/member-with-a-dns-name-is-called-safe.md).
 ## The handover

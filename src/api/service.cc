@@ -119,6 +119,7 @@ void Service::add_drain_routes() {
   });
   // Gives the use of a drain's uplinks over time.
   routes_.add<DrainId, UplinkHistory>("GET /v1/drains/{id}/history", [this](auto in, auto&) {
+    coordinator_.reconciler()->record_of(in.id());  // it throws if there is none
     return at_once(history_.of(in.id()));
   });
 }

@@ -60,7 +60,8 @@ Client& Invocation::client() {
 void Invocation::show(const Json& result, std::string_view words) const {
   fmt::print("{}{}", json ? print_json(result, 2) : printable(words),
              json || !words.ends_with('\n') ? "\n" : "");
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0 && errno != EPIPE)  // a reader such as `head` may have enough
+    throw Error(Error::kFailed, "writing the result: {}", std::generic_category().message(errno));
 }
 
 CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,

@@ -197,7 +197,10 @@ std::shared_ptr<Reconciler> Coordinator::reconciler() const {
 
 Task<std::shared_ptr<Reconciler>> Coordinator::confirmed_reconciler() {
   if (leading()) co_await catch_up();
-  co_return reconciler();
+  const auto confirmed = reconciler();
+  co_await confirmed->cluster.term.settle_changes();
+  if (confirmed != reconciler()) throw not_leader();
+  co_return confirmed;
 }
 
 }  // namespace gangway::control

@@ -6,6 +6,9 @@ namespace {
 
 constexpr int kMaxTries = 20;
 constexpr Duration kRepeatInterval = 200ms;
+// In Ledger::elections. Each change expects its revision, so a write to it voids those on their
+// way.
+constexpr std::string_view kFence = "fence";
 
 }  // namespace
 
@@ -58,13 +61,44 @@ Task<> LeaderTerm::repeat_until_answered(etcd::Transaction transaction) {
 }
 
 Task<> LeaderTerm::change(Decide decide, Held held) {
+  const uint64_t number = ++last_change_;
+  open_changes_.insert(number);
+  const auto error = co_await try_await(try_change(std::move(decide), std::move(held)));
+  open_changes_.erase(number);
+  change_ended_.notify();
+  if (error) throw Error(*error);
+}
+
+Task<> LeaderTerm::try_change(Decide decide, Held held) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
     etcd::Transaction transaction;
     std::optional<Event> event = decide(transaction);
     if (transaction.writes.empty()) co_return;
-    if (co_await write(std::move(transaction), std::move(event), held)) co_return;
+    const auto fence = *raising_of_fence().expect.begin();
+    transaction.expect.insert(fence);
+    try {
+      if (co_await write(std::move(transaction), std::move(event), held)) co_return;
+    } catch (const Error& error) {
+      if (error.kind() == Error::kUnknown) unanswered_at_ = std::max(unanswered_at_, fence.second);
+      throw;
+    }
   }
   throw Error(Error::kUnknown, "the records kept changing; try again");
+}
+
+etcd::Transaction LeaderTerm::raising_of_fence() const {
+  etcd::Transaction transaction;
+  records_.ledger.elections.renew(transaction, kFence, {});
+  return transaction;
+}
+
+Task<> LeaderTerm::settle_changes() {
+  const uint64_t last = last_change_;
+  co_await change_ended_.until(
+      [&] { return open_changes_.empty() || *open_changes_.begin() > last; });
+  const etcd::Revision unanswered_at = unanswered_at_;
+  while (raising_of_fence().expect.begin()->second <= unanswered_at)
+    co_await write(raising_of_fence());
 }
 
 void LeaderTerm::announce(Event event) {

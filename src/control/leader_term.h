@@ -38,6 +38,9 @@ class LeaderTerm {
   // `decide` returns the event to log with it.
   using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;
   Task<> change(Decide decide, Held held = {});
+  // Returns once every change() that began earlier has taken effect, or never can. A request calls
+  // it first. Otherwise it could find nothing to write, and be undone by a write that arrives late.
+  Task<> settle_changes();
   void announce(Event event);  // on its own, if the store allows
 
   // Starts a task, unless the term is over. It must end soon after that; join() waits for it.
@@ -54,11 +57,18 @@ class LeaderTerm {
 
  private:
   Task<> repeat_until_answered(etcd::Transaction transaction);
+  Task<> try_change(Decide decide, Held held);
+  etcd::Transaction raising_of_fence() const;
 
   Records& records_;
   ledger::Election& election_;
   const ledger::Term term_;
   uint64_t last_event_ = 0;
+  uint64_t last_change_ = 0;
+  std::set<uint64_t> open_changes_;
+  CondVar change_ended_;
+  // The fence's revision as the latest change expected it that the store has not answered.
+  etcd::Revision unanswered_at_ = -1;
   TaskGroup tasks_;
   bool woken_ = false;
   CondVar waking_;

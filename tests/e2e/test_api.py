@@ -62,6 +62,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
     for route in [route for route in ROUTES if route.startswith("GET")]:
         call(route, id=drain, name="web-0001")
+    call("GET /v1/drains/{id}/history", id="nope", status=404)
     call("POST /v1/cordons", {"places": ["r01"]}, status=400)
     call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
     store = {"store_id": call("GET /v1/status")["store_id"]}

@@ -57,7 +57,8 @@ void stage_removal(const ClusterView& cluster, const std::string& host, etcd::Tr
   erase(ledger.hosts, host);
   erase(ledger.power, host);
   erase(ledger.disputes, host);
-  erase(ledger.places, host);
+  // It may register again, and only an administrator lifts a cordon.
+  if (!cluster.records.place(host).cordoned()) erase(ledger.places, host);
   const std::string& rack = cluster.records.rack_of(host);
   if (cluster.records.hosts_in(rack).size() == 1) erase(ledger.leaders, rack);
 }

@@ -62,6 +62,18 @@ TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
   });
 }
 
+TEST_F(AnswersTest, AForgottenHostKeepsItsCordon) {
+  test([&]() -> Task<> {
+    co_await cordon("r3-h03");
+    racks_->set_away("r3-h03", true);
+    api::ForgetHost forget;
+    forget.set_host("r3-h03");
+    co_await cluster_api().forget_host(forget, "ada");
+    EXPECT_EQ(control_->ledger.hosts.find("r3-h03"), nullptr);
+    EXPECT_TRUE(coordinator().records().cordoned("r3-h03"));
+  });
+}
+
 TEST_F(AnswersTest, TheLatestDrainIsNotFoundByTheClock) {
   test([&]() -> Task<> {
     const api::Drain first = co_await drain("r3");

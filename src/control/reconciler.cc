@@ -4,6 +4,7 @@
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
+#include "control/requests/accepted_store.h"
 #include "control/reserves.h"
 
 namespace gangway::control {
@@ -49,11 +50,23 @@ void Reconciler::step(Changes changes) {
   images.step(changes, affected);
 
   if (gc_.is_due()) tidy_up();
+  if (noting_former_hosts_.is_due()) note_former_hosts();
   if (storing_clock_.is_due()) store_clock();
   if (logging_notices_.is_due()) {
     const auto log = [this]() -> Task<> { co_await try_await(log_notices(cluster)); };
     cluster.term.start("logging the hosts' notices", logging_notices_.run(kNoticeInterval, log));
   }
+}
+
+// Once they are all back, hosts may come and go as usual.
+void Reconciler::note_former_hosts() {
+  const proto::StoreMark* former = cluster.records.former.find(kFormerStore);
+  if (former == nullptr || former->hosts() != cluster.ledger.hosts_digest()) return;
+  const auto note = [this] {
+    return stop_awaiting_former_hosts(
+        cluster, {.kind = "former-hosts", .text = "all hosts of the lost store are known again"});
+  };
+  cluster.term.start("noting that all hosts are back", noting_former_hosts_.run(1s, note));
 }
 
 void Reconciler::store_clock() {

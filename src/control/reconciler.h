@@ -42,12 +42,13 @@ class Reconciler {
   void publish_silent_racks();
   void tidy_up();
   void store_clock();
+  void note_former_hosts();
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
   SoleTask publishing_, removing_trials_, gc_;
-  SoleTask logging_notices_, storing_clock_;
+  SoleTask logging_notices_, storing_clock_, noting_former_hosts_;
 };
 
 }  // namespace gangway::control

@@ -13,6 +13,7 @@ namespace gangway::control {
 using Names = std::set<std::string>;
 
 constexpr std::string_view kUnreachableRacks = "racks";
+constexpr std::string_view kFormerStore = "store";
 
 // The records that have changed since the last step.
 struct Changes {
@@ -35,6 +36,8 @@ class Records {
   ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
                                                            "silences"};  // only kUnreachableRacks
   ledger::Table<proto::ControlSettings> settings{ledger.cache, "settings"};  // by control host
+  // Only kFormerStore: see requests/accepted_store.h.
+  ledger::Table<proto::StoreMark> former{ledger.cache, "former"};
   ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
 

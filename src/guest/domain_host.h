@@ -84,6 +84,8 @@ class DomainHost {
   // For a domain that has never run here, before boot(): see libvirt/definition/left_state.h.
   virtual void set_left_state_aside(const std::string& /*uuid*/, const proto::SavedDomain&) {}
   virtual bool has_managed_save(const std::string& uuid) = 0;
+  // See libvirt/domain_log.h.
+  virtual bool is_logged_as_stopped(const std::string& /*name*/) { return false; }
   virtual void label(const std::string& uuid, const proto::LabelDomain& labels) = 0;
   // These two do nothing if there is no such domain. The first survives a loss of power.
   virtual void clear_autostart(const std::string& uuid) = 0;

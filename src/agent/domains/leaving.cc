@@ -10,11 +10,21 @@ Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes) {
     if (guest.owner() != self.host || !guest.definition().has_libvirt()) continue;
     if (guest.has_move() || guest.has_uncommitted()) continue;  // another host has a copy
     const std::string& name = guest.definition().name();
-    const auto after =
-        co_await ledger.change(ledger::report_request(self, name, InstanceId{guest.instance()},
-                                                      proto::ChangeGuest::Report::GONE),
-                               ledger::kCallTimeout);
-    if (!after) co_await notes.erase(guest.definition().libvirt().uuid());
+    const std::string& uuid = guest.definition().libvirt().uuid();
+    const InstanceId instance{guest.instance()};
+    // Only the store and the host that has lost it have its definition, so its record must stay.
+    if (guest.state() == proto::GuestRecord::BOOTING && guest.restart().home() != self.host) {
+      if (notes.find(uuid) != nullptr) continue;  // the start may have begun
+      proto::ChangeGuest failure =
+          ledger::report_request(self, name, instance, proto::ChangeGuest::Report::FAILED);
+      failure.mutable_report()->set_reason("it is leaving the cluster");
+      co_await ledger.change(std::move(failure), ledger::kCallTimeout);
+      continue;
+    }
+    const auto after = co_await ledger.change(
+        ledger::report_request(self, name, instance, proto::ChangeGuest::Report::GONE),
+        ledger::kCallTimeout);
+    if (!after) co_await notes.erase(uuid);
   }
   if (notes.all().empty()) co_return;
   throw Error(

@@ -60,7 +60,7 @@ class DomainReconciler {
                     const proto::DomainNote& note) const;  // it blocks
   Task<> undefine(std::string guest, std::string uuid);
   Task<bool> was_migrated(const proto::GuestRecord& record);  // away from here, by others
-  Task<bool> was_stopped(std::string guest, std::string uuid);
+  Task<bool> was_stopped(const proto::GuestRecord& record);
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);
   Task<> note(const proto::GuestRecord& record, uint64_t instance);

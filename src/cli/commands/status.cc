@@ -11,6 +11,7 @@ struct Options {
   uint32_t limit = 50;
   std::string drain;
   std::string store_id;
+  bool no_hosts_missing = false;
 };
 
 // " (unreachable: a, b)", or nothing if there are no names.
@@ -60,6 +61,7 @@ void add_disputes(Columns& columns, const api::Status& status) {
 void accept_store(Invocation& invocation, const Options& options) {
   api::AcceptStore request;
   request.set_store_id(options.store_id);
+  request.set_no_hosts_missing(options.no_hosts_missing);
   const auto reply = invocation.client().call<api::AcceptedStore>("POST /v1/store/accept", request);
   invocation.show(to_json(reply),
                   fmt::format("Told {} to follow store {}.", counted(reply.hosts_size(), "host"),
@@ -150,6 +152,12 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   command = add(store, "accept", "Make hosts obey a store that is older than what they have seen",
                 accept_store);
   command->add_option("STORE", options->store_id, "Its id, from `gangway status`")->required();
+  // This is an administrator's word, and no setting. Without it, a rack could never be called safe
+  // again if a host that only the lost store knew stays away.
+  command->add_flag_callback(
+      "--no-hosts-missing", [options] { options->no_hosts_missing = true; },
+      "Call places safe although the lost store had other hosts: `gangway host list` has every "
+      "host that may run a guest");
   command->footer(
       "Use it only if the right store is lost for good. Guests that have moved since this store's\n"
       "time may then run in two places, and later images may be deleted: read docs/store.md "

@@ -52,6 +52,12 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
       return fmt::format("{} does not trust the store; see `gangway status`", host);
     }
   }
+  const proto::StoreMark* former = records.former.find(kFormerStore);
+  if (!records.former.unreadable().empty() ||
+      (former != nullptr && former->hosts() != ledger.hosts_digest())) {
+    return "the store that was lost had other hosts than this one, and one may stand there; start "
+           "every host's daemon, or see `gangway store accept --help`";
+  }
   if (drain.has_trial()) return "a trial empties no host";
   const Names hosts = records.hosts_in(drain);
   if (hosts.empty()) return "the ledger knows of no host there";

@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "control/reconciler.h"
+#include "control/requests/accepted_store.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/forget_host.h"
 #include "control/requests/guest_state.h"
@@ -211,7 +212,14 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
           return {};
         });
   }
+  if (request.no_hosts_missing()) {
+    const Event event{actor, "former-hosts", "", "", "no host of the lost store is missing"};
+    co_await stop_awaiting_former_hosts(reconciler->cluster, event);
+  } else {
+    co_await await_former_hosts(reconciler->cluster, latest);
+  }
   for (const std::string& host : reply.hosts()) {
+    co_await mark_stale_starts(reconciler->cluster, host);
     co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
       auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
       if (revision != 0 && !dispute.accepted()) {

@@ -12,6 +12,7 @@
 #include "guest/libvirt/definition/overlays.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/domain.h"
+#include "guest/libvirt/domain_log.h"
 #include "guest/libvirt/examination.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/own_images.h"
@@ -272,6 +273,10 @@ class Host final : public DomainHost {
                            to, uuid, pugi::xpath_query("domain/name").evaluate_string(xml),
                            allowed);
                      });
+  }
+
+  bool is_logged_as_stopped(const std::string& name) override {
+    return libvirt::is_logged_as_stopped(name);
   }
 
   bool has_managed_save(const std::string& uuid) override {

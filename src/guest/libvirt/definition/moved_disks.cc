@@ -51,6 +51,10 @@ void follow(pugi::xml_node disk, pugi::xml_node running) {
     for (const pugi::xml_node label : old.children("seclabel")) source.append_copy(label);
   }
   disk.remove_child(old);
+  for (const char* of_source : {"encryption", "auth"}) {  // libvirt has these in either place
+    disk.remove_child(of_source);
+    disk.append_copy(running.child(of_source));
+  }
   copy_attribute(running, disk, "type");
   if (!disk.child("driver")) disk.append_child("driver").append_attribute("name") = "qemu";
   copy_attribute(running.child("driver"), disk.child("driver"), "type");

@@ -5,4 +5,4 @@ Cause: boot. State: fixed.
 **How it showed.** A host was cut off, and its daemon was restarted. A disk was attached, and the power failed. After `confirm-off` the domain was booted elsewhere without that disk.
 **What caused it.** The daemon watched libvirt only once it had registered, and compared a domain only with what it had published itself.
 **The fix.** It keeps the guard and the marks from its start. For a domain that it has not published, it compares with the stamp beside the note.
-**The test.** `tests/defects/boot/restarted_daemon_marks_no_change.py`
+**The test.** `tests/defects/boot/restarted_daemon_marks_no_change.py`; `tests/defects/boot/no_mark_before_the_first_answer.py`, for a host that is cut off after it has registered

@@ -18,6 +18,11 @@ namespace gangway {
 namespace {
 
 constexpr size_t kKeptBytes = 300;
+constexpr int kLifeline = STDERR_FILENO + 1;
+// The program replaces the shell, and so leads its process group. A member of that group, which is
+// not the program's child, kills the group if the lifeline closes before a line has come.
+constexpr char kWatch[] =
+    R"(( (trap '' HUP INT TERM; read -r line <&3 || kill -s KILL 0) & ) >/dev/null 2>&1; exec "$@" 3<&-)";
 
 std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   std::vector<char*> pointers;
@@ -29,14 +34,16 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 
 // Returns an error number, as posix_spawn() does.
 int start(pid_t& child, std::vector<std::string> command, std::vector<std::string> environment,
-          const File& output) {
+          const File& output, const File& lifeline) {
+  if (lifeline) command.insert(command.begin(), {"/bin/sh", "-c", kWatch, "gangway-hook"});
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  if (lifeline) posix_spawn_file_actions_adddup2(&actions, lifeline.descriptor(), kLifeline);
+  posix_spawn_file_actions_addclosefrom_np(&actions, lifeline ? kLifeline + 1 : kLifeline);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t all;
@@ -78,17 +85,21 @@ int reap(pid_t child) {
 }  // namespace
 
 CommandResult run_command(std::vector<std::string> command, std::vector<std::string> environment,
-                          Duration timeout) {
+                          Duration timeout, IfWeDie if_we_die) {
   const auto failure = [](int code) {
     return CommandResult{.output = "it cannot be run: " + std::generic_category().message(code)};
   };
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return failure(errno);
   const File output(ends[0]);
+  File written(ends[1]);
+  ends = {-1, -1};
+  if (if_we_die == IfWeDie::kKill && ::pipe2(ends.data(), O_CLOEXEC) != 0) return failure(errno);
+  const File lifeline(ends[0]), our_end(ends[1]);
   pid_t child = 0;
-  if (const int code = start(child, std::move(command), std::move(environment), File(ends[1]))) {
-    return failure(code);
-  }
+  const int code = start(child, std::move(command), std::move(environment), written, lifeline);
+  if (code != 0) return failure(code);
+  written = File();
   const File process(static_cast<int>(::syscall(SYS_pidfd_open, child, 0)));
   std::string printed;
   if (!follow(process, output, now() + timeout, printed)) {
@@ -96,6 +107,8 @@ CommandResult run_command(std::vector<std::string> command, std::vector<std::str
     std::thread(reap, child).detach();  // it may be stuck on a disk
     return {.output = "it did not end within " + format_duration(timeout)};
   }
+  // What it has left running is meant to.
+  if (our_end) std::ignore = ::write(our_end.descriptor(), "\n", 1);
   const int status = reap(child);
   if (!WIFEXITED(status)) return {.output = "it was killed"};
   absl::StripAsciiWhitespace(&printed);

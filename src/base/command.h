@@ -13,10 +13,13 @@ struct CommandResult {
   std::string output;         // the last line that it printed, or else what became of it
 };
 
+// With kKill a shell starts the program, so one that cannot be run exits with 126 or 127.
+enum class IfWeDie { kRunOn, kKill };
+
 // Runs an administrator's program, which is looked for in PATH. `environment` ("NAME=value") is
 // added to ours. At the timeout it is killed, with its process group. It blocks, and does not
 // throw.
 CommandResult run_command(std::vector<std::string> command, std::vector<std::string> environment,
-                          Duration timeout);
+                          Duration timeout, IfWeDie if_we_die = IfWeDie::kRunOn);
 
 }  // namespace gangway

@@ -48,6 +48,11 @@ class DomainHost {
   // Whether Gangway has paused the domain, as the instance whose directory has been lost. It asks
   // no libvirtd.
   virtual bool is_held(const proto::LibvirtDomain&, const Path& /*directory*/) { return false; }
+  // Whether that instance arrived for a move that was never finished, so that the guest has not run
+  // in it. It needs neither run_dir nor libvirtd.
+  virtual bool is_unfinished(const proto::LibvirtDomain&, const Path& /*directory*/) {
+    return false;
+  }
   // Whether libvirt is ending the domain's process because a migration has succeeded. It asks no
   // libvirtd.
   virtual bool is_migration_ending(const proto::LibvirtDomain&) { return false; }

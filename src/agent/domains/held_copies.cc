@@ -8,26 +8,75 @@
 namespace gangway::agent {
 
 using guest::DomainHost;
+using Record = DomainReconciler::Record;
+using Report = proto::ChangeGuest::Report;
 using Stage = move::ArrivalNote::Stage;
 
 // Either copy is lost to this daemon if run_dir has been emptied. It would then stay paused for
 // ever, whether it is the guest or a spare copy.
 Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
-  const proto::LibvirtDomain& domain = record.definition().libvirt();
-  const proto::DomainNote* note = notes_.find(domain.uuid());
-  const bool has_arrived = record.owner() == self_.host && record.boot_id() == self_.boot_id &&
-                           ledger::awaits_arrival(record);
-  const bool has_note = note != nullptr && note->instance() != 0 &&
-                        note->boot_id() == self_.boot_id &&
-                        note->guest() == record.definition().name();
-  if ((!has_arrived && !has_note) || guests_.domain(domain.uuid())) co_return;
-  const InstanceId instance{has_arrived ? record.instance() : note->instance()};
+  if (record.owner() == self_.host && record.boot_id() == self_.boot_id &&
+      ledger::awaits_arrival(record)) {
+    co_return co_await find_arrival(record);
+  }
+  const std::string& guest = record.definition().name();
+  std::map<std::string, InstanceId> missing;
+  for (const auto& [uuid, note] : notes_.all()) {
+    if (note.guest() == guest && note.instance() != 0 && note.boot_id() == self_.boot_id &&
+        !guests_.domain(uuid)) {
+      missing.emplace(uuid, InstanceId{note.instance()});
+    }
+  }
+  for (const auto& [uuid, instance] : missing) {
+    proto::GuestDefinition definition = record.definition();
+    // Once its move has committed, a source is no longer shown the guest's definition.
+    if (definition.libvirt().uuid() != uuid) {
+      const auto found =
+          co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
+      if (!found) continue;
+      definition = found->definition;
+      definition.set_name(guest);
+    }
+    co_await take_back_if_held(definition, instance);
+  }
+}
+
+Task<bool> DomainReconciler::take_back_if_held(proto::GuestDefinition definition,
+                                               InstanceId instance) {
   const Path directory = guests_.directory_of(instance);
-  if (!co_await libvirt_.peek([&](DomainHost& host) { return host.is_held(domain, directory); }))
-    co_return;
+  const auto is_held = [&](DomainHost& host) {
+    return host.is_held(definition.libvirt(), directory);
+  };
+  if (!co_await libvirt_.peek(is_held)) co_return false;
   spdlog::warn("found the paused copy of a move, which run_dir no longer had: guest={}",
-               record.definition().name());
-  co_await guests_.create(record.definition(), instance, guest::Start::kFound);
+               definition.name());
+  co_await guests_.create(definition, instance, guest::Start::kFound);
+  co_return true;
+}
+
+// The source gives up its copy and its definition on this host's word. So if the note of the
+// arrival has been lost, it is written again, and says no more than can still be known.
+Task<> DomainReconciler::find_arrival(const proto::GuestRecord& record) {
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
+  const InstanceId instance{record.instance()};
+  const Path directory = guests_.directory_of(instance);
+  const bool is_here = guests_.domain(domain.uuid()) != nullptr ||
+                       co_await take_back_if_held(record.definition(), instance);
+  move::ArrivalNote arrival(directory, record.definition().name(), instance);
+  const proto::DomainNote* note = notes_.find(domain.uuid());
+  const bool is_defined = note != nullptr && note->instance() == instance;
+  if (arrival.stage() || is_defined || record.state() != proto::GuestRecord::RUNNING) co_return;
+  if (!is_here) {
+    const auto found =
+        co_await libvirt_.run([&](DomainHost& host) { return host.describe(domain.uuid()); });
+    if (found && found->in_transit)
+      throw Error(Error::kUnknown, "libvirt is still starting, ending or migrating it");
+    // It has been resumed. Were it taken up as a new domain, it would stay a transient one.
+    if (found) co_await guests_.create(record.definition(), instance, guest::Start::kFound);
+  }
+  const bool never_ran = co_await libvirt_.peek(
+      [&](DomainHost& host) { return host.is_unfinished(domain, directory); });
+  arrival.write(never_ran ? Stage::kNeverRan : Stage::kMayHaveRun);
 }
 
 // An arriving copy may have ended while no daemon was here. Its note is needed only while the
@@ -99,6 +148,15 @@ Task<std::optional<std::string>> DomainReconciler::end_if_never_ran(
   arrival.write(Stage::kRefused);
   co_await guests_.destroy(own);
   co_return refusal;
+}
+
+Task<Record> DomainReconciler::report_arrival(const GuestRecord& record, move::ArrivalNote& arrival,
+                                              Report::What what, std::string reason) {
+  const Record after = co_await ledger_.ask(
+      ledger::arrival_request(self_, record.definition().name(), InstanceId{record.instance()},
+                              what, arrival.held(), std::move(reason)));
+  arrival.remove();
+  co_return after;
 }
 
 }  // namespace gangway::agent

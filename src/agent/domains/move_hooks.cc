@@ -36,6 +36,14 @@ void remove_note(const Path& note) {
   fs::remove(note, ignored);
 }
 
+// A hook that outlived its daemon would have no timeout, and could act after the next daemon's.
+CommandResult run_hook(const std::vector<std::string>& command,
+                       std::vector<std::string> environment, Duration timeout) {
+  if (command.empty() || !can_run(command[0]))
+    return {.output = "it cannot be run: there is no such program, or it is not executable"};
+  return run_command(command, std::move(environment), timeout, IfWeDie::kKill);
+}
+
 }  // namespace
 
 bool can_run(const std::string& program) {
@@ -90,8 +98,8 @@ Task<std::string> MoveHooks::before_move(proto::MoveOrder order, proto::LibvirtD
   if (settings_.before_move.empty()) co_return "";
   const Semaphore::Permit permit = co_await running_.acquire();
   const CommandResult result = co_await blocking().run([&] {
-    return run_command(settings_.before_move, environment_of(move, ledger_.self().host),
-                       settings_.timeout);
+    return run_hook(settings_.before_move, environment_of(move, ledger_.self().host),
+                    settings_.timeout);
   });
   if (result.status == 0) co_return "";
   co_return "its host's before_move hook refused: " + printable(result.output);
@@ -126,7 +134,7 @@ Task<> MoveHooks::after_move(proto::HookedMove move) {
                                                                          : "moved"));
   const Semaphore::Permit permit = co_await running_.acquire();
   const CommandResult result = co_await blocking().run([&] {
-    CommandResult ran = run_command(settings_.after_move, environment, settings_.timeout);
+    CommandResult ran = run_hook(settings_.after_move, environment, settings_.timeout);
     remove_note(file_of(spare_directory_, move.id()));
     return ran;
   });

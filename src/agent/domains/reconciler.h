@@ -47,6 +47,8 @@ class DomainReconciler {
   Task<Record> report_arrival(const proto::GuestRecord& record, move::ArrivalNote& arrival,
                               proto::ChangeGuest::Report::What what, std::string reason = "");
   Task<> find_held_instance(const proto::GuestRecord& record);
+  Task<bool> take_back_if_held(proto::GuestDefinition definition, InstanceId instance);
+  Task<> find_arrival(const proto::GuestRecord& record);
   Task<std::optional<std::string>> end_if_never_ran(const proto::GuestRecord& record,
                                                     std::shared_ptr<guest::LocalGuest> own,
                                                     move::ArrivalNote& arrival);

@@ -125,6 +125,16 @@ DomainHandle get_domain(virConnectPtr connection, const std::string& uuid) {
   return DomainHandle(check(virDomainLookupByUUIDString(connection, uuid.c_str())));
 }
 
+std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags) {
+  virDomainPtr* domains = nullptr;
+  const int count = check(virConnectListAllDomains(connection, &domains, flags));
+  const auto array = own(domains, free);
+  std::vector<DomainHandle> handles;
+  handles.reserve(count);
+  for (int i = 0; i < count; ++i) handles.emplace_back(domains[i]);
+  return handles;
+}
+
 std::string xml_of(const DomainHandle& domain, unsigned flags) {
   return take(virDomainGetXMLDesc(domain.get(), flags));
 }

@@ -78,6 +78,7 @@ struct FreeDomain {
 using DomainHandle = std::unique_ptr<virDomain, FreeDomain>;
 DomainHandle find_domain(virConnectPtr connection, const std::string& uuid);  // null if none
 DomainHandle get_domain(virConnectPtr connection, const std::string& uuid);   // Error::kNotFound
+std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags);
 
 std::string xml_of(const DomainHandle& domain, unsigned flags = 0);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guest/libvirt/migration/finish_note.h"
 #include "guest/libvirt/migration/incoming.h"
 #include "guest/libvirt/migration/keeper.h"
 #include "guest/libvirt/migration/outgoing.h"
@@ -68,6 +69,7 @@ class Domain final : public Vmm {
   const std::string uuid_;
   const Path directory_;
   const Hold hold_;
+  const FinishNote finish_{directory_, uuid_};
   const Latch latch_;
   Owners owners_at_source_;
   Owners owners_at_destination_;
@@ -76,7 +78,7 @@ class Domain final : public Vmm {
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;
   bool has_tried_latch_ = false;  // in keep_paused()
-  // If an earlier daemon left it held, as a move's source.
+  // If an earlier daemon left it held, and the guest may have run since.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
   Keeper keeper_;

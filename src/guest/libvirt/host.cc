@@ -100,16 +100,6 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   return found;
 }
 
-std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags) {
-  virDomainPtr* domains = nullptr;
-  const int count = check(virConnectListAllDomains(connection, &domains, flags));
-  const auto array = own(domains, free);
-  std::vector<DomainHandle> handles;
-  handles.reserve(count);
-  for (int i = 0; i < count; ++i) handles.emplace_back(domains[i]);
-  return handles;
-}
-
 DomainHost::Listed::Motion motion_of(const DomainHandle& domain) {
   using Listed = DomainHost::Listed;
   int state = 0, reason = 0;
@@ -195,6 +185,9 @@ class Host final : public DomainHost {
     return stamps_of(domain.name());
   }
   uint64_t activity() override { return libvirt::activity(); }
+  bool is_unfinished(const proto::LibvirtDomain& domain, const Path& directory) override {
+    return FinishNote(directory, domain.uuid()).is_unfinished();
+  }
   bool is_held(const proto::LibvirtDomain& domain, const Path& directory) override {
     return Domain::is_latched(domain) || Hold(directory, domain.uuid()).has_copy();
   }

@@ -1,5 +1,6 @@
 #include "base/command.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace gangway {
@@ -25,6 +26,15 @@ TEST(Command, ThatCannotRunOrDoesNotEndHasNoStatus) {
     EXPECT_EQ(result.status, std::nullopt);
     EXPECT_THAT(result.output, HasSubstr("did not end"));
   }
+}
+
+TEST(Command, ThatWouldDieWithUsLeadsItsGroupAndMayLeaveProcessesBehind) {
+  const auto run = [](const std::string& script) {
+    return run_command({"sh", "-c", script}, {}, 5min, IfWeDie::kKill);
+  };
+  EXPECT_EQ(run("kill -s 0 -- -$$ && exit 3").status, 3);
+  const pid_t left = std::stoi(run("sleep 100 & echo $!").output);
+  EXPECT_EQ(run(fmt::format("grep -qv ') Z ' /proc/{0}/stat && kill {0}", left)).status, 0);
 }
 
 }  // namespace

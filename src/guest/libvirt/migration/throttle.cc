@@ -73,6 +73,18 @@ uint64_t count_processor_turns(const Process& qemu) {
   return turns;
 }
 
+std::optional<Duration> processor_time(const Process& qemu) try {
+  std::optional<Duration> used;
+  for (const pid_t thread : find_processor_threads(qemu)) {
+    const auto figures = procfs::read(thread, "schedstat");
+    if (!figures) return std::nullopt;
+    used = used.value_or(0s) + 1ns * std::strtoll(figures->c_str(), nullptr, 10);
+  }
+  return used;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 // The child shares this daemon's memory, since a copy of that would be costly. It is no thread that
 // the C library knows of, so it allocates nothing, and makes its system calls directly.
 struct Throttle::Tracer {

@@ -1,0 +1,42 @@
+"""A user suspends a domain in the last rounds of its move, and libvirtd is stopped just then with
+SIGTERM, as by `systemctl restart`. Gangway's daemon runs all the while. The domain must stay
+suspended. With `control`, libvirtd gets SIGKILL.
+"""
+
+import os
+import signal
+import sys
+import threading
+
+from gangway_lab import processes
+from harness import wait_for
+from last_rounds import Guest, in_last_rounds
+from small import A, patient, run, soon
+from virt import libvirtd_of
+
+
+def case(lab, fleet):
+    patient(lab, fleet)
+    guest = Guest(fleet, "web")
+    libvirtd = libvirtd_of(lab, A)
+    with in_last_rounds(lab, guest) as (drain, _):
+        guest.domain.suspend()
+        os.kill(libvirtd, signal.SIGKILL if "control" in sys.argv else signal.SIGTERM)
+        cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+        cancelling.start()
+        wait_for(lambda: not processes.is_alive(libvirtd), 60)
+        lab.command("strike", "kill-libvirtd", A)
+        wait_for(lambda: "cancelling a domain's migration" in fleet.log(A))
+        lab.command("undo", "kill-libvirtd")
+    cancelling.join()
+    drain.wait(120)
+    fleet._connections.pop(A, None)
+    if "has been suspended during its move" in fleet.log(A):
+        raise RuntimeError("the daemon looked between the two commands")
+    wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
+    soon(lambda: lab.vms()["web"]["state"] == "suspended", 10)
+    states = guest.states()
+    return "running" in states.values(), f"its copies are {states}"
+
+
+run(case)

@@ -150,8 +150,9 @@ Task<std::optional<std::string>> DomainReconciler::end_if_never_ran(
   co_return refusal;
 }
 
-Task<Record> DomainReconciler::report_arrival(const GuestRecord& record, move::ArrivalNote& arrival,
-                                              Report::What what, std::string reason) {
+Task<Record> DomainReconciler::report_arrival(const proto::GuestRecord& record,
+                                              move::ArrivalNote& arrival, Report::What what,
+                                              std::string reason) {
   const Record after = co_await ledger_.ask(
       ledger::arrival_request(self_, record.definition().name(), InstanceId{record.instance()},
                               what, arrival.held(), std::move(reason)));

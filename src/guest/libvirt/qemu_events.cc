@@ -55,8 +55,8 @@ struct QemuEvents::Subscription {
   int id = -1;
 };
 
-QemuEvents::QemuEvents(const std::string& uri, std::string uuid, std::string names)
-    : connection_(uri),
+QemuEvents::QemuEvents(const Connection& connection, std::string uuid, std::string names)
+    : connection_(connection),
       uuid_(std::move(uuid)),
       subscription_(connection_.call("asking for its events", uuid_,
                                      [uuid = uuid_, names = std::move(names)](virConnectPtr to) {
@@ -71,6 +71,12 @@ QemuEvents::Seen QemuEvents::look() {
                             const std::lock_guard lock(subscription->inbox->mutex);
                             return Seen{state, subscription->inbox->events};
                           });
+}
+
+std::vector<QemuEvents::Event> QemuEvents::heard() {
+  event_loop::run_due();
+  const std::lock_guard lock(subscription_->inbox->mutex);
+  return subscription_->inbox->events;
 }
 
 }  // namespace gangway::guest::libvirt

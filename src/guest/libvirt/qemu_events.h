@@ -24,9 +24,11 @@ class QemuEvents {
   };
 
   // `names` is a regular expression.
-  QemuEvents(const std::string& uri, std::string uuid, std::string names);
+  QemuEvents(const Connection& connection, std::string uuid, std::string names);
 
   Seen look();
+  // It asks nothing, so it has only what the connection has received during other calls.
+  std::vector<Event> heard();
 
  private:
   struct Subscription;

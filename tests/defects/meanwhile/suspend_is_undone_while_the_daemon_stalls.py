@@ -4,8 +4,6 @@ The domain must stay suspended. The daemon is stopped for that time.
 With `control`, it has seen the suspend.
 """
 
-# Open: the new libvirtd has resumed it, and nothing is left that tells of the suspend.
-
 import sys
 import threading
 

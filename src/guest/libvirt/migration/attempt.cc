@@ -16,6 +16,8 @@ constexpr Duration kRestartsWithin = 10s;
 
 constexpr char kEvents[] =
     "^(SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|DEVICE_DELETED|RESET|MIGRATION_PASS)$";
+constexpr char kStopsAndCauses[] =
+    "^(STOP|SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|BLOCK_IO_ERROR|MIGRATION_PASS)$";
 
 bool has_event(const QemuEvents::Seen& seen, std::string_view name, std::string_view detail = "") {
   return std::ranges::any_of(seen.events, [&](const QemuEvents::Event& event) {
@@ -28,13 +30,33 @@ bool has_passed_over_memory(const QemuEvents::Seen& seen) {
   return has_event(seen, "MIGRATION_PASS", ":2}");
 }
 
+// Whether QEMU has stopped the guest, and has told of no cause.
+bool has_only_stopped(const QemuEvents::Seen& seen) {
+  return has_event(seen, "STOP") && !has_passed_over_memory(seen) &&
+         std::ranges::all_of(seen.events, [](const QemuEvents::Event& event) {
+           return event.name == "STOP" || event.name == "MIGRATION_PASS";
+         });
+}
+
 }  // namespace
 
 Attempt::Attempt(const std::string& uri, const std::string& uuid, const OwnImages& images)
     : images_(images),
-      events_(uri, uuid, kEvents),
+      events_(Connection(uri), uuid, kEvents),
       job_(std::make_shared<SourceJob>(uri, uuid)),
-      at_begin_(events_.look().state) {}
+      at_begin_(events_.look().state),
+      stops_(std::in_place, job_->connection(), uuid, kStopsAndCauses) {}
+
+void Attempt::allow_stop() {
+  const std::lock_guard lock(mutex_);
+  may_stop_ = true;
+  stops_.reset();
+}
+
+bool Attempt::has_heard_of_a_suspend() {
+  const std::lock_guard lock(mutex_);
+  return stops_ && !stopped_early_ && has_only_stopped({.events = stops_->heard()});
+}
 
 void Attempt::start(const Path& directory, uint64_t memory_bytes,
                     const std::string& prepared_cookie) {
@@ -53,7 +75,8 @@ void Attempt::start(const Path& directory, uint64_t memory_bytes,
 }
 
 // If libvirtd has died, a suspend may have been its last deed, and the next one will undo that.
-// QEMU still knows: it calls no stop of its own "paused".
+// QEMU still knows: it calls no stop of its own "paused". A libvirtd that ends in order undoes the
+// suspend itself, but has passed on QEMU's event by then.
 Attempt::Seen Attempt::look() {
   try {
     return events_.look();
@@ -62,7 +85,7 @@ Attempt::Seen Attempt::look() {
       if (!was_running_at_begin() || was_seen_suspended_ || job_->may_have_suspended()) return;
       const pugi::xml_document xml = parse_xml(job_->xml());
       const std::string state = run_state_without_libvirtd(xml.first_child().child_value("name"));
-      if (state != "paused" || job_->may_have_suspended()) return;
+      if ((state != "paused" && !has_heard_of_a_suspend()) || job_->may_have_suspended()) return;
       was_found_suspended_ = true;
       spdlog::info("a domain was suspended during its move, just before libvirtd failed");
     });

@@ -26,7 +26,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // is meant to run, as far as that is known by now.
   bool check();
   bool was_running_at_begin() const { return at_begin_.state == VIR_DOMAIN_RUNNING; }
-  void allow_stop() { may_stop_ = true; }  // by QEMU itself
+  void allow_stop();  // by QEMU itself
   void note_stopped_early() { stopped_early_ = true; }
   bool has_stopped_early() const { return stopped_early_; }
   StateSaver::State finish();  // as StateSaver's. check() then knows for sure
@@ -42,6 +42,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   using Seen = QemuEvents::Seen;
 
   Seen look();
+  bool has_heard_of_a_suspend();
   std::string describe_change(const Seen& seen);
   bool is_paused_by_others(const Seen& seen) const;
   bool stays_stopped(const Seen& seen) const;
@@ -67,6 +68,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool stays_paused_ = false;
 
   mutable std::mutex mutex_;  // for the rest
+  // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost.
+  std::optional<QemuEvents> stops_;
   std::string change_;
   std::string saved_run_state_;  // as StreamFilter::run_state()
 };

@@ -24,6 +24,7 @@ class SourceJob {
   enum class For { kMigrating, kKeeping, kInheriting };
   SourceJob(const std::string& uri, std::string uuid, For purpose = For::kMigrating);  // Begin
 
+  const Connection& connection() const { return connection_; }
   const std::string& xml() const { return begun_.xml; }
   const std::string& cookie() const { return begun_.cookie; }
 

@@ -5,7 +5,6 @@
 #include "etcd/supervisor/member.h"
 #include "net/resolve.h"
 #include "net/socket_traffic.h"
-#include "proto/store.pb.h"
 
 namespace gangway::control {
 namespace {
@@ -57,27 +56,6 @@ Task<> OwnUplink::run() {
       leader_->tell(charge);
     }
   }
-}
-
-Task<> OwnUplink::limit_catch_up(uint64_t default_cap) {
-  const std::string& own = network_.identity().name;
-  const auto tell = [&]() -> Task<> {
-    const Reserves reserves(records_);
-    const auto rate_of = [&](const std::string& name) {
-      return reserves.catch_up_rate(rack_of_control_host(records_, name), default_cap);
-    };
-    proto::LimitCatchUp limits;
-    for (const auto& [name, address] : members_) {
-      const uint64_t rate = std::min(rate_of(own), rate_of(name));
-      if (name != own && rate != Reserves::kNoLimit)
-        (*limits.mutable_bytes_per_second())[name] = rate;
-    }
-    if (limits.bytes_per_second().empty()) co_return;
-    const net::ConnectionPtr supervisor =
-        co_await network_.shared(own, etcd::address_of(members_.at(own), etcd::Port::kSupervisor));
-    co_await supervisor->call<proto::Done>(limits);
-  };
-  for (; members_.contains(own); co_await sleep(kFollowEvery)) co_await try_await(tell());
 }
 
 Task<> OwnUplink::follow_rack() {

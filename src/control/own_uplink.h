@@ -7,7 +7,7 @@
 namespace gangway::control {
 
 // Keeps a control host that stands in a rack under that rack's cap. Long replies of the API wait
-// for grants. All else cannot wait: a paused guest may need the store and the ledger.
+// for grants. All else cannot wait: etcd sends as it likes, and a paused guest may need the ledger.
 // So that traffic is read from the kernel, and charged to the rack's leader, which grants as much
 // less. Reserves covers the delay. It lives as long as the loop runs. Loop only.
 class OwnUplink {
@@ -15,8 +15,6 @@ class OwnUplink {
   OwnUplink(net::Network& network, const Records& records, std::string api_address,
             etcd::Members members);
   Task<> run();  // never returns
-  // Keeps telling this host's supervisor how fast other members of the store may catch up.
-  Task<> limit_catch_up(uint64_t default_cap);
 
   // Waits until these bytes may leave. Without a leader's grant, they keep to the reserve.
   Task<> await_room(uint64_t bytes);

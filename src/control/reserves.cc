@@ -11,8 +11,6 @@ constexpr double kControlHostLag = 0.05;
 // What one move puts on the uplink of a control host that has the coordinator and the store's
 // leader.
 constexpr double kStoreBytesOfMove = 100e3;  // measured: 48 kB, with three members
-// The log, a snapshot and the control daemon's watch each have a connection. A fourth part is left.
-constexpr uint64_t kCatchUpsInCap = 4;
 constexpr uint64_t kMegabit = 1'000'000;
 
 }  // namespace
@@ -77,17 +75,6 @@ void Reserves::check(const proto::DrainRecord& drain) const {
                 "{0} has outgrown its own cap of {1}: the least is {2}; see `gangway rack set-cap`",
                 rack, format_bit_rate(own), format_bit_rate(lowest_cap(rack)));
   }
-}
-
-uint64_t Reserves::catch_up_rate(const std::string& rack, uint64_t default_cap) const {
-  if (rack.empty()) return kNoLimit;
-  uint64_t cap = records_.cap_within(rack, default_cap);
-  for (const std::string& id : records_.open_drains()) {
-    if (const proto::DrainRecord* drain = records_.ledger.drains.find(id))
-      cap = std::min(cap, drain->cap_bits_per_second());
-  }
-  return std::max(cap, lowest_cap(rack)) / 8 / kCatchUpsInCap /
-         std::max<uint64_t>(value_at(control_hosts_, rack), 1);
 }
 
 // Half of what can be granted, so that pages and the hosts' other calls have room too.

@@ -21,10 +21,6 @@ class Reserves {
   // How many moves the whole cluster may begin in a second. Each costs every control host some
   // traffic of the store, which cannot wait for grants. Infinite if the rack has no control host.
   double moves_a_second(const std::string& rack, uint64_t cap) const;
-  // The bytes a second of each connection on which a member of the store catches up, to or from
-  // that rack. It keeps to the lowest cap that any drain may have brought there.
-  static constexpr uint64_t kNoLimit = ~uint64_t{0};
-  uint64_t catch_up_rate(const std::string& rack, uint64_t default_cap) const;
 
  private:
   const Records& records_;

@@ -33,8 +33,6 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   ledger.cache.start();
   election.start();
   spawn("charging this host's traffic", uplink.run());
-  if (!host.external_store)
-    spawn("limiting the store's traffic", uplink.limit_catch_up(host.coordinator.default_cap));
   spdlog::info("gangwayd {} is control host {}, at {} and https://{}", GANGWAY_VERSION, config.name,
                config.address, host.api_address);
   co_await coordinator.run();

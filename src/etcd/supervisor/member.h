@@ -31,7 +31,6 @@ class Member {
   void check_can_start_empty() const;
   void stop();
   bool running();
-  pid_t pid() const { return child_; }  // 0 if it is known to have ended
   void note_caught_up();
 
   LogEnd log_end();  // only while it is stopped

@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/pool.h"
-#include "etcd/supervisor/catch_up_limiter.h"
 #include "etcd/supervisor/disk_probe.h"
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
@@ -55,12 +54,7 @@ class Supervisor {
         kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
     router.on<proto::StartMember>(
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
-    router.on<proto::LimitCatchUp>(kControl, [this](auto& limits, net::Call&) -> Task<proto::Done> {
-      limiter_.set_limits(limits);
-      co_return proto::Done();
-    });
     network_.listen();
-    spawn("slowing members that catch up", limiter_.run());
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
@@ -315,7 +309,6 @@ class Supervisor {
   StoreDirectory& files_ = member_.files();
   Membership membership_;
   DiskProbe disk_;
-  CatchUpLimiter limiter_{settings_, credentials_, member_};
 
   uint64_t state_id_ = random_id();
   Time started_ = now();

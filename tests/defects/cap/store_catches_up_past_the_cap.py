@@ -3,6 +3,8 @@ a drain of other racks. When it is back, its member of the store gets all that i
 as the links allow.
 """
 
+# Open: expected to fail until this defect is fixed.
+
 import subprocess
 import time
 

@@ -1,5 +1,5 @@
 # A member of the store that catches up passes its rack's cap
-Cause: cap. State: partly fixed.
+Cause: cap. State: open.
 
 **How it showed.** A control host stands in a rack with the lowest cap that is accepted, and is cut off during a drain of other racks. When it is back, it takes more than that cap in one second.
 
@@ -7,13 +7,11 @@ Cause: cap. State: partly fixed.
 
 **What was tried first.** Pacing etcd's sockets to that host, with no way to end that. When a second member was killed meanwhile, a write failed after 66 s: the majority then needs the member that is catching up.
 
-**The fix.** The supervisor has the kernel pace its etcd's sockets to a member that is behind, each at a quarter of the cap (`etcd/supervisor/catch_up_limiter.cc`). It does so only while a majority, without that member, has served a linearizable read in the last 600 ms.
-The fullest second fell from 5.2 times the cap to 0.6. When a second member was cut off during the catching up, a write waited 1.7 s.
+**What was tried next.** The same, but only while a majority worked without that member. The fullest second fell from 5.2 times the cap to 0.6, and a second failure stalled a write for 1.7 s.
+But [the member never caught up](paced-member-never-catches-up.md), which is worse, so that was undone.
 
-**Its cost.** A member needs longer to catch up, and the store has no member to spare meanwhile: 70 s for 20 MB at 9 Mbps. One that rejoins and needs over ten minutes begins again, until the cap is raised. A second failure stalls writes for up to 0.7 s more.
-While a control host stands in a rack, each supervisor reads from each member five times a second.
+**What is left.** All of it. The control host charges those bytes, so the rack's leader stops granting, but that cannot hold what is above the cap by itself. The same goes for a control daemon that
+[loads the records](restart-reads-the-store-past-the-cap.md) while its own member is down. A fix must make etcd's leader send less, and not only more slowly. While the majority needs that member, no fix can keep both:
+every write, and so every paused guest, waits until those bytes have crossed. A control host that has an uplink of its own avoids it.
 
-**What is left.** While the majority needs that member, it passes the cap. No fix can keep both: every write, and so every paused guest, waits until those bytes have crossed.
-An etcd of the operator's own is not slowed. Nor is a member that calls from another address than that in `store.members`, or any member if a security policy forbids `pidfd_getfd`; the supervisor logs the latter.
-
-**The test.** `tests/defects/cap/store_catches_up_past_the_cap.py`. `store_needs_the_member_that_catches_up.py`, beside it, shows that the limit ends when it must.
+**The test.** `tests/defects/cap/store_catches_up_past_the_cap.py`, which is expected to fail.

@@ -10,6 +10,8 @@
 namespace gangway::etcd {
 namespace {
 
+constexpr Duration kSummaryTimeout = 5min;  // for reading a whole database
+
 const char* const kTurnKey = "/gangway/store/rejoining";  // its value is a member's name
 // A supervisor removes its member only this soon after it has renewed its turn. Another takes that
 // turn much later. For a request that is late all the same, see remove_silent_voter().
@@ -203,12 +205,26 @@ Task<proto::SeenHistory> Membership::history_of_majority() { return read_history
 
 Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }
 
-Task<bool> Membership::has_wrong_database() {
+Task<proto::DatabaseSummary> Membership::summarise_own_member(Revision revision) {
+  const Client::Summary own = co_await all_.summarise(settings_.name, revision);
+  proto::DatabaseSummary summary;
+  summary.set_checksum(own.checksum);
+  summary.set_damaged(own.damaged);
+  co_return summary;
+}
+
+Task<bool> Membership::has_wrong_database(net::Network& network) {
   const Revision revision = (co_await own_.transact({})).revision;
   const Client::Summary own = co_await all_.summarise(settings_.name, revision);
+  proto::SummariseDatabase question;
+  question.set_revision(revision);
   std::vector<Client::Summary> others;
   for (const auto& [name, address] : settings_.members) {
-    if (name != settings_.name) others.push_back(co_await all_.summarise(name, revision));
+    if (name == settings_.name) continue;
+    const net::ConnectionPtr supervisor =
+        co_await network.shared(name, address_of(address, Port::kSupervisor));
+    const auto other = co_await supervisor->call<proto::DatabaseSummary>(question, kSummaryTimeout);
+    others.push_back({other.checksum(), other.damaged()});
   }
   const auto is_sound = [](const Client::Summary& other) { return other.damaged == 0; };
   if (others.size() < 2 || std::ranges::none_of(others, is_sound)) co_return false;

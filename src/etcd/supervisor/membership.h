@@ -39,8 +39,9 @@ class Membership {
   Task<proto::SeenHistory> history_of_majority();
   Task<proto::SeenHistory> history_of_own_member();
   // Whether this member has a damaged record that another has whole, or differs from all the others
-  // while they agree. Every member must answer.
-  Task<bool> has_wrong_database();
+  // while they agree. Every member must answer, through its supervisor.
+  Task<bool> has_wrong_database(net::Network& network);
+  Task<proto::DatabaseSummary> summarise_own_member(Revision revision);
 
   struct Listing {
     Members members;

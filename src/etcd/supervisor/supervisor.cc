@@ -54,6 +54,9 @@ class Supervisor {
         kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
     router.on<proto::StartMember>(
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
+    router.on<proto::SummariseDatabase>(kControl, [this](const auto& question, net::Call&) {
+      return membership_.summarise_own_member(question.revision());
+    });
     network_.listen();
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
@@ -199,7 +202,7 @@ class Supervisor {
           std::ranges::count_if(peers, [](auto& each) { return each.second.serving(); });
       bool is_wrong = false;
       if (serving < settings_.members.size()) continue;
-      const auto error = co_await try_await(membership_.has_wrong_database(), is_wrong);
+      const auto error = co_await try_await(membership_.has_wrong_database(network_), is_wrong);
       compared_state_id = state_id;
       due = now() + (error ? kComplaintInterval : kComparisonInterval);
       if (!is_wrong || state_id != state_id_) continue;

@@ -173,6 +173,7 @@ def test_any_other_missing_image_is_lost(change):
 def destroyed(hosts=("a", "b"), do="corrupt", gap=0.5, commit=1):
     faults = [SimpleNamespace(do=do, hosts=[h], begin=10 + n * gap) for n, h in enumerate(hosts)]
     lists = [(SimpleNamespace(end=9), {"web": dict(image_hosts=["a", "b"])})]
+    lists.append((SimpleNamespace(end=15), {"web": dict(image_hosts=["b"])}))
     commits = {"web": [SimpleNamespace(decided=commit)]}
     return lost_every_replica(
         SimpleNamespace(faults=faults, lists=lists, commits=commits), "web", 60

@@ -367,6 +367,7 @@ def test_a_host_that_has_lost_its_notes_does_not_destroy_a_namesake(lab):
         for entry in Path(lab.hosts()[host]["data_dir"]).iterdir():
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
         shutil.rmtree(lab.layout.host(host).libvirt / "etc/gangway")
+        shutil.rmtree(lab.layout.host(host).libvirt / "lib/gangway-guard")  # the spare notes
     for name in CONTROL:
         lab.command("strike", "power-loss", name)
         shutil.rmtree(Path(lab.hosts()[name]["data_dir"], "store"))

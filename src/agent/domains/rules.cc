@@ -108,7 +108,6 @@ proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& 
     domain.clear_needs();
     domain.clear_seen();
     domain.clear_boot_needs();
-    domain.clear_lists_boot_needs();
     domain.set_obstacle("it has too many files to list; shorten its disks' backing chains");
   }
   definition.mutable_libvirt()->set_digest(

@@ -82,7 +82,10 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
     queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
   } else if (failed && cluster_.racks.live(move.source())) {
-    if (!awaited_after_new_store(cluster_, fencing_, *guest).empty()) return kPollInterval;
+    // A host that an accepted backup lacks may run the guest too.
+    if (!awaited_after_new_store(cluster_, fencing_, *guest).empty() ||
+        !cluster_.records.former.all().empty())
+      return kPollInterval;
     queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
                  Event{.kind = std::string(kRestored),
                        .subject = name,

@@ -181,12 +181,15 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);
-  if (same != nullptr) {  // the request would join that drain, and get its limits
+  if (same != nullptr) {  // the request would get that drain's limits, and wait for all of it
     check_may_join(*same, request);
+    *drain.mutable_places() = same->places();
     drain.set_cap_bits_per_second(same->cap_bits_per_second());
     *drain.mutable_to() = same->to();
-    drain.mutable_gang()->set_max_pause_us(same->gang().max_pause_us());
-    drain.mutable_gang()->set_verify_full(same->gang().verify_full());
+    proto::Gang gang = same->gang();
+    gang.set_id(drain.gang().id());
+    gang.set_secret(drain.gang().secret());
+    *drain.mutable_gang() = std::move(gang);
   }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());

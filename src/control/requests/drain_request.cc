@@ -148,6 +148,8 @@ void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& req
   if (request.has_max_pause_us() && request.max_pause_us() < gang.max_pause_us()) {
     refuse("with pauses of up to " + format_duration(gang.max_pause_us() * 1us), "cancel");
   }
+  if (request.deadline_seconds() > 0 && open.state() == proto::DrainRecord::PAUSED)
+    refuse("but is paused, and so meets no deadline", "resume");
   if (request.verify_full() && !gang.verify_full()) refuse("without --verify full", "cancel");
   if (request.dedup() > gang.dedup()) refuse("with more deduplication", "cancel");
   const auto is_allowed = [&](const std::string& rack) { return has(request.to(), rack); };

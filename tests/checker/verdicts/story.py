@@ -214,7 +214,10 @@ def lost_every_replica(s, guest, by):
     for first in faults:
         listed = [vms[guest] for c, vms in s.lists if guest in vms and c.end < first.begin]
         struck = {host for f in faults if 0 <= f.begin - first.begin < 2 for host in f.hosts}
-        if listed and listed[-1]["image_hosts"] and set(listed[-1]["image_hosts"]) <= struck:
+        # A list that is short of a replica shows a rebuild that had not been done, which is no excuse.
+        copies = max((len(vm["image_hosts"]) for vm in listed), default=0)
+        whole = [vm["image_hosts"] for vm in listed if len(vm["image_hosts"]) == copies]
+        if copies and set(whole[-1]) <= struck:
             return True
     return False
 

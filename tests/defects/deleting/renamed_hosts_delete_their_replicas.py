@@ -58,8 +58,6 @@ def case():
         within(15, lambda: export()[0] == 0)
         exported = export()
         print("with the old names:", exported)
-        for name in NEW if WITH_TRIGGER else ():  # or the guest rightly waits for its copy there
-            wait_for(lambda: last_line(lab, "host", "forget", name)[0] == 0)
         lab.command("strike", "power-loss", owner)
         lab.command("undo", "power-loss")
         restored = lambda: any(e["kind"] == "restored" for e in ask(lab, "events"))

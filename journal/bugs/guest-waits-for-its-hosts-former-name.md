@@ -1,0 +1,8 @@
+# A guest waits for a name that its own host once had
+Cause: down. State: fixed.
+
+**Found by.** An independent tester of the fixes to the store and the commands.
+**How it showed.** Two hosts were renamed, and got their names back. After a loss of power the guest waited for the interim name to end its own copy.
+**What caused it.** That name's record listed the guest as unmanaged, and nothing would ever change it.
+**The fix.** A host that registers clears that list in each record of a former name that has its own boot id.
+**The test.** `tests/defects/deleting/renamed_hosts_delete_their_replicas.py`

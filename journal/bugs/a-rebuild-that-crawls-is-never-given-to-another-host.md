@@ -1,6 +1,7 @@
 # A rebuild crawls behind a drain, and is never given to another host
 Cause: vault. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** Once, at a load average of 130. A holder was lost, and 50 s later two images still had one replica. That disk was then wiped, and both guests were lost.
 With disks of 10 MB/s, a rebuild that took 8 s in an idle rack took 19 to 25 s during a drain.
 **What caused it.** A host that was to make a replica counted as good for as long as it was live. Its rebuild waited behind the drain's writes, behind its checks of whole replicas, and behind any copy that crawled across the core.

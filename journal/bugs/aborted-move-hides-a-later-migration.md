@@ -1,6 +1,7 @@
 # After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten
 Cause: down. State: fixed.
 
+**Found by.** An independent check of the promises.
 **How it showed.** In the check of the promises, a domain's new host lost power 1.4 s after `virsh migrate`. The domain left the list, and stayed shut off there. Its definition and disks are kept, and `virsh start` brings it back.
 **What caused it.** libvirt's hook notes that a domain [runs unseen](domain-is-forgotten-before-its-new-host-has-seen-it.md) only if it has no note of arrival. A move that was aborted left that note until the host rebooted.
 **The fix.** The destination removes the note when it fails to start the move's copy, or has destroyed a copy that the ledger refused. After a commit the note is still needed. It costs nothing.

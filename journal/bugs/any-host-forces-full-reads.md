@@ -1,6 +1,7 @@
 # Any host can make every later pause read all memory
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `680cf65` first describes it.
 **How it showed.** A host that had never moved a guest reported a broken promise about one that did not exist, and the ledger kept that.
 **What caused it.** The ledger believes every such report, since the move's record may be gone, and a true report that is ignored lets more guests be corrupted.
 **The fix.** A report counts only from the source of a move that the ledger has opened, which takes the coordinator's signed order. The move's record shows that until 20 later drains have ended, so a late report still counts.

@@ -1,6 +1,7 @@
 # Any host holds up the restart of a lost domain, claims its record, or hides a copy of it
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d3dbad8` first describes it.
 **How it showed.** A host that answered "it runs here" kept any lost domain down. The question also told it the UUID, with which it could take the record. An answer that a leader made up for its neighbour was believed.
 **What caused it.** The coordinator sent each domain's UUID to all hosts, and took a leader's word for what they had said.
 **The fix.** Questions carry an alias of the UUID, and "it runs here" counts only with a proof that the host knows the UUID. Each host signs what it has found, with a key that only the control hosts know.

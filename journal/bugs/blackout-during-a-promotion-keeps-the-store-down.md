@@ -1,6 +1,7 @@
 # A blackout while a learner asks for its vote can keep the store down
 Cause: store. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `6297232` first describes it.
 **How it showed.** All three control hosts lost power just after a learner had noted that it may have a vote. It had synced a write that neither voter had. The supervisors never started the two voters together, until `--abandon` named the learner. Nothing was lost.
 `--abandon` of a voter did not help either, if the promotion was waiting for that voter.
 **What caused it.** The learner's log was the longest, and counted as a voter's. But it could elect nobody. To leave that log out always would lose a write if the promotion had succeeded and one other disk was rolled back.

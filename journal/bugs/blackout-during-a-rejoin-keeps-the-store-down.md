@@ -1,6 +1,7 @@
 # A loss of power during a rejoin keeps the store down
 Cause: store. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** The learner had the longest log, so the two voters were never started together. With one voter lost, `--abandon` did nothing.
 **What caused it.** The plan did not know who votes.
 **The fix.** A learner notes that on its disk until it asks for its vote, and is left out of the plan. A last voter of three starts as the only

@@ -1,6 +1,7 @@
 # Calls to the ledger go without grants
 Cause: cap. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** In a rack of 32 hosts and 640 guests: up to 1.54 times a cap of 20 Mbps after a stall of the store, and 1.7 times a cap of 2 Mbps with no fault. Under an idle leader, a prune put 1.8 times a rack's cap of 4 Mbps on its uplink. That script later passed by accident: a prune now first calls the roll, which has the leader confirmed. `vm delete` still showed it, at 3 times the cap.
 
 **What caused it.** Every host asked for all its guests' records every 3 s. A call went without a grant after 5 s, or while the leader counted as stalled, which an idle one mostly did. A move's calls never had one. The reserve was the same for any number of hosts.

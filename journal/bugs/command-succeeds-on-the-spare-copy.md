@@ -1,6 +1,7 @@
 # A command succeeds on the source's copy while its daemon is down
 Cause: arrival. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `2f97f6e` first describes it.
 **How it showed.** The source's daemon died between the handover and the commit. `virsh desc --live` there succeeded, and the guest never had the change.
 **What caused it.** Only a job keeps commands out, and that ends with the daemon's connection or with libvirtd.
 **The fix.** libvirt ends a job when its connection's socket closes. So from the moment at which [the latch](held-copy-is-resumed-while-its-daemon-is-down.md) closes, a shell has that socket open too (`guest/libvirt/migration/holder.h`).

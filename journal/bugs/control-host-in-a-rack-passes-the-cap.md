@@ -1,6 +1,7 @@
 # Nothing counts a control host's traffic on its own rack's uplink
 Cause: cap. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** A rack with the coordinator in it carried 1.15 times its cap during a drain between other racks, and 6.7 times during an export.
 
 **What caused it.** The API, the ledger and the store's members asked no rack's leader for grants.

@@ -1,6 +1,7 @@
 # A destination is given other tenants' pages
 Cause: hostile. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** A destination reported its image lost, was given a replica of the previous one, and found about 200 private pages of other tenants in it.
 **What caused it.** An image used the frames of any guest that had brought one of its pages first, and a replica is made of whole frames.
 **The fix.** An image uses only frames that were written for its own tenant, so no replica holds another's pages. Pages still cross the core once.

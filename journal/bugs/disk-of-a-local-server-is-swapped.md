@@ -1,6 +1,7 @@
 # A disk that its own host serves is taken for shared
 Cause: disks. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** A disk was NBD over a Unix socket. The destination's server at that path had other data.
 **What caused it.** Every network disk counted as shared.
 **The fix.** A Unix socket, a loopback address or vhost-user is an obstacle. That also keeps domains whose hosts' servers do have the same data.

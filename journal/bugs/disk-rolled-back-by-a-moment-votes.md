@@ -1,6 +1,7 @@
 # A member votes with a disk that was rolled back by a moment
 Cause: store. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `a8e59f0` first describes it.
 **How it showed.** By reading, and then in the test: the disk was put back, without a reboot, as it had been just before the member's last write. The member kept its vote.
 
 **What caused it.** A rollback was seen only by a revision that was noted every 2 s.

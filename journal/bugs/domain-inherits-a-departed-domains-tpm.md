@@ -1,6 +1,7 @@
 # A planted domain gets a departed domain's firmware variables and TPM
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d3dbad8` first describes it.
 **How it showed.** A domain with the name and the UUID of one that had left was moved or restarted there, and found both.
 **What caused it.** libvirt finds them by name and UUID, and Gangway never deletes them, since they may be shared.
 **The fix.** Before a domain comes from another host, what it would find on this host's own disk is moved to `/var/lib/libvirt/gangway/left`. On shared storage, its author must [show that it can reach them](domain-uses-storage-that-its-host-lacks.md).

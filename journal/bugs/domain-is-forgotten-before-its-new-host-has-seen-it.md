@@ -1,6 +1,7 @@
 # A domain is forgotten if its new host fails just after `virsh migrate`
 Cause: down. State: fixed.
 
+**Found by.** An independent check of the promises.
 **How it showed.** In the check of the promises, a domain's new host lost power 0.3 s after the domain had left the list. The domain stayed shut off when the host returned, and was in no list and no event.
 **What caused it.** The old host's report removed the record, unless the new host had claimed the domain by then. Its daemon had not yet seen it.
 **The fix.** The old host says that the domain was migrated, and the record stays, as `stopped`, while any host is silent. libvirt's hook notes on the new host that the domain runs, so that host lists it when it returns, and starts it.

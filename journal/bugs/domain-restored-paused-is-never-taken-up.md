@@ -1,6 +1,7 @@
 # A domain that was restored paused is never taken up
 Cause: down. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** After `virsh managedsave` and `start` of a suspended domain, it was missing from `vm list`.
 **What caused it.** libvirt gives "migrating" as the reason for that pause, which Gangway took for a migration under way.
 **The fix.** That reason counts only while the domain has a job.

@@ -1,6 +1,7 @@
 # A hostile host's domain uses other domains' disks on storage that only its new host has
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d3dbad8` first describes it.
 **How it showed.** A drained domain read and wrote another's file on its destination's network file system. A restarted one truncated it.
 **What caused it.** Every file on a network file system was allowed, on the assumption that the XML's author could open it too.
 **The fix.** The author must show that. A host makes `.gangway/HOST` beside its domains' files, and where it cannot write, publishes a digest of each file that they only read. The ledger records who wrote each saved XML.

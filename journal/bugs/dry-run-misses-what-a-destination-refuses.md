@@ -1,6 +1,7 @@
 # The dry run passes a domain that every attempt to move it fails on
 Cause: answers. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `f418cb7` first describes it.
 **How it showed.** The dry run and the doctor exited with 0, and the drain then tried for minutes. The domain had a disk of another domain of the destination, the distribution's firmware as a disk,
 a base image with other content, a data file that was not shared, an unread `pty` channel, or something that libvirt does not migrate, such as a block job.
 **What caused it.** Those refusals were decided only inside a move: by the destination's check of the XML, the comparison of open files, the device state, and libvirt's Begin.

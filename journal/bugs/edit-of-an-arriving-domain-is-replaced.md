@@ -1,6 +1,7 @@
 # An edit of a domain that has only just arrived is replaced
 Cause: arrival. State: fixed.
 
+**Found by.** The simulator, run by a developer.
 **How it showed.** In the simulator, a destination's daemon died just after the handover, and an administrator edited the domain there. The next daemon replaced that definition with the source's older one. It kept a copy, with an event.
 **What caused it.** An arriving domain is transient until its daemon defines it, and any definition that was there counted as an earlier one.
 **The fix.** The destination notes that it had no definition as the move began. One that it finds later stays, gets the autostart and the checkpoints, and a `kept` event.

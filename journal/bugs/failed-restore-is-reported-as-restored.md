@@ -1,6 +1,7 @@
 # A restore that failed is reported as `restored`
 Cause: down. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** The last event of a guest that never ran again said `restored`, and so did its drain's count.
 **What caused it.** The event was written with the decision, and a failure had none.
 **The fix.** The event `not_started` takes it back, also from the count. After a failure, `restored` or `rebooted` is written only once the guest runs.

@@ -1,6 +1,7 @@
 # After one failed start a guest stays down, and a domain loses its autostart
 Cause: down. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** On NFS a domain's restart failed on the dead host's lock. It stayed `failed`, and its own host took its autostart away. An emulated guest failed for good on one bad host, or stayed `booting` on one that had shrunk.
 **What caused it.** The first failure was final for a domain, and all tries went to one host for other guests. A lack of room was never reported.
 **The fix.** A failed start makes the guest STOPPED again, and a domain's record returns to its own host. It is tried on each host in turn, at least every 32 s. A drain now waits for such a guest until it gives up, and does not refuse it at once.

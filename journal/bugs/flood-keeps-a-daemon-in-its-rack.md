@@ -1,6 +1,7 @@
 # A flood keeps a daemon that is short of memory in its rack
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `1717d68` first describes it.
 **How it showed.** A daemon that had been over its `daemon_memory` for seconds called itself fit again as soon as a host had sent it a large message. Such a daemon [stalls its rack](host-short-of-memory-closes-its-rack.md).
 **What caused it.** Every flood excused the daemon for 30 s, so that [a flood cannot push it out](flood-pushes-a-host-out-of-its-rack.md).
 **The fix.** A flood excuses no daemon that was short of memory for 3 s before it began.

@@ -1,6 +1,7 @@
 # A group's new rule is ignored by the orders already given
 Cause: answers. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** Seconds after `--max-moving 1` had succeeded, four more guests of the group began to move together.
 
 **What caused it.** The rack's leader already had those orders.

@@ -1,6 +1,7 @@
 # A domain runs twice if the guard is removed while its daemon is down
 Cause: doubled. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `02284c2` first describes it.
 **How it showed.** There was no power probe. The hook was removed while the daemon was down, and the host lost power. After a true `confirm-off` the domain was started elsewhere. The host returned, and libvirt autostarted it too.
 **What caused it.** Only the daemon looks at the hook. Nothing told the control hosts that the host had run without its daemon.
 **The fix.** A daemon that ends closes its connections, and a host that loses power does not. The rack's leader and the coordinator tell the two apart, the store keeps that, and such a host's domains wait for it or for `gangway vm reboot`.

@@ -1,6 +1,7 @@
 # The source's paused copy can be resumed while its daemon is down
 Cause: arrival. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `02284c2` first describes it.
 **How it showed.** The source's daemon was killed between the handover and the commit. `virsh resume` there succeeded, and the domain ran on both hosts.
 **What caused it.** Only a job of libvirt's kept others from resuming that copy, and the job ends with the daemon's connection, or with libvirtd.
 **The fix.** QEMU refuses `cont` while it dumps memory. Before the root is sent, it is made to dump one byte into a full pipe of which it has both ends (`guest/libvirt/latch.h`).

@@ -1,6 +1,7 @@
 # A host asks which files another host has
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d3dbad8` first describes it.
 **How it showed.** The answers to the needs `file`, `copy`, `base` and `storage` differed for `/etc/passwd` and `/etc/absent`.
 **What caused it.** Any path was looked at, though no domain could have used it.
 **The fix.** A path that no domain may use gets one answer, whatever is there.

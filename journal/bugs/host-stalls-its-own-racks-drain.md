@@ -1,6 +1,7 @@
 # A host that has been taken over stalls its own rack's drain
 Cause: hostile. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `5a8d6a8` first describes it.
 **How it showed.** A host kept asking its own rack's leader for grants, and released none. Its neighbour's one small guest had not moved after 35 s, and the uplink was idle.
 **What caused it.** A leader bounds what [another rack](any-host-stalls-every-racks-drains.md) may hold, but not what a host of its own may. Any host can also make itself the leader.
 **The fix.** One host may hold or have asked for 15% of a second's bytes, or 20% for a paused guest (`rack/host_shares.h`). So a host that releases nothing, whether hostile or hung, no longer stops the others.

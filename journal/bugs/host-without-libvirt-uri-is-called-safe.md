@@ -1,6 +1,7 @@
 # A host without `libvirt_uri` is called safe while it runs a domain
 Cause: safe. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** With that line missing, a drain ended as safe while a domain ran there. A domain that had been taken up earlier stayed `running` after it had stopped.
 
 **What caused it.** The coordinator asked only hosts with the setting, and the daemon ignored the domains that it had adopted.

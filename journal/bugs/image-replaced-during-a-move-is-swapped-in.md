@@ -1,6 +1,7 @@
 # An image that is replaced late in a move becomes the guest's disk
 Cause: disks. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `429b39f` first describes it.
 **How it showed.** An image was replaced by a rename in a move's last rounds, or in its pause. The guest went on with the new file, and its own was gone.
 **What caused it.** QEMU opens its images again by their paths: when it ends a migration's stream, and when the guest runs again at either end. It closes the old file then.
 **The fix.** The source looks before it asks for the pause. It also gives each written image a hard link for the attempt (`guest/libvirt/migration/own_images.h`). Whichever end is about to run the guest puts the image back at its path first,

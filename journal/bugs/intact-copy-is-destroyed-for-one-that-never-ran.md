@@ -1,6 +1,7 @@
 # The source's whole copy is destroyed for a domain that never ran elsewhere
 Cause: arrival. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** The destination's daemon and its new QEMU both died just after the handover. The domain ended up shut off, with no event, and the drain exited with 0.
 **What caused it.** Only the daemon that had received the domain knew that it had not run.
 **The fix.** That is now noted in `run_dir` (`move/arrival_note.h`), and withdrawn just before the first resume. Only that note, in the same boot, sends a guest back. It costs three small writes to a tmpfs in the pause.

@@ -1,6 +1,7 @@
 # `vm label --isolated` succeeds and labels nothing
 Cause: answers. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** The domain had just left its host by `virsh migrate`. The command exited with 0 and logged an event.
 
 **What caused it.** The old host answered "done" for a domain that it no longer had, and the coordinator believed it.

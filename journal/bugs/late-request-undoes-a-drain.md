@@ -1,6 +1,7 @@
 # A request that arrives late undoes a drain
 Cause: safe. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** An `uncordon` was delayed, given up and repeated. The first one arrived after the rack had been called safe, and was obeyed.
 
 **What caused it.** The server could not tell a late request from a new one.

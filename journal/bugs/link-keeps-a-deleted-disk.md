@@ -1,6 +1,7 @@
 # A hidden link keeps the data of a deleted disk
 Cause: disks. State: fixed.
 
+**Found by.** An independent review.
 **How it showed.** In an independent review, a source lost power in a move's last rounds. The link `.gangway-UUID-INODE` stayed, so deleting the disk would have freed and erased nothing.
 **What caused it.** Only the source removed its links, from a list in `run_dir`.
 **The fix.** The destination removes them too, once the guest runs there, and so does a host that restarts the domain. If only an administrator starts it again, they stay until its next move.

@@ -1,6 +1,7 @@
 # A lost guest is listed as running while hosts dispute the store
 Cause: down. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `2546386` first describes it.
 **How it showed.** An older store was put back, and the hosts were rebooted. Their guests were listed as `running`.
 **What caused it.** The coordinator changes no guest's record in a store that is disputed.
 **The fix.** `gangway vm list` goes by the proof too, and says that the guest waits for a store that the hosts trust.

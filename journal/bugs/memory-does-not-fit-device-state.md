@@ -1,6 +1,7 @@
 # A guest resumes with memory that is older or newer than its device state
 Cause: memory. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** The reader of a virtio channel caught up during the pause, and the guest lost all 128 buffers. In the other order, the destination's QEMU refused the state.
 **What caused it.** A paused QEMU serves its channels. Memory was read while QEMU saved its devices, in no fixed order.
 **The fix.** A second scan would miss a write between QEMU's save and the first scan, since QEMU may stop and save by itself. So QEMU is held instead: it has its main lock until it has written

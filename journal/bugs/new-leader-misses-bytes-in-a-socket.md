@@ -1,6 +1,7 @@
 # A new leader grants a full second beside bytes that still wait in a socket
 Cause: cap. State: partly fixed.
 
+**Found by.** The simulator, run by a developer.
 **How it showed.** By reading; it was a limit of `docs/cap.md`. No run of the lab or the simulator has shown it.
 
 **What caused it.** Overdue bytes are charged in advance, but a connection that was stuck went on telling the leader that had failed. A new leader ignored reports about grants that it had not given.

@@ -1,6 +1,7 @@
 # An off-rack replica sends pages that its new rack already has
 Cause: resends. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `bdc3d83` first describes it.
 **How it showed.** A host that runs a guest, and holds the replica of a clone's image, is drained into another rack. The same pages cross for the move and for the replica. The report counts the latter as `pages_off_rack`.
 **What caused it.** A replica is a copy of a log's frames, as they were compressed and encrypted.
 **The fix.** The replica avoids the racks that its drain names with `--to`, if another has a host for it. It costs nothing.

@@ -1,6 +1,7 @@
 # A move puts another file at the path of a disk
 Cause: disks. State: fixed.
 
+**Found by.** An independent review.
 **How it showed.** In an independent review, an image was replaced in a move's last rounds, and the domain destroyed. The old image was at the path again, so the next start would not boot the restored one.
 A later move, with no fault, gave the path of the running guest's disk to the file that the first had set aside.
 **What caused it.** An image was put back even for a QEMU that had ended, and the other file got its path again only once QEMU had opened the image. Any file with the name for one that is set aside was taken for this attempt's.

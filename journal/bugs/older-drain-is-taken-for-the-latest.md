@@ -1,6 +1,7 @@
 # A corrected clock makes an older drain the latest
 Cause: safe. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** `drains watch` and the web page said "safe" of an earlier drain, just after a later one had left its guests behind.
 
 **What caused it.** Drains were sorted by the wall clock.

@@ -1,6 +1,7 @@
 # One destination's hung disk stops a whole drain
 Cause: vault. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** Moves to that host stood still, and those that it mirrored never committed, though three other hosts had room.
 **What caused it.** Nothing limited the wait for a write or a sync.
 **The fix.** A disk has failed while one call has taken over 10 s, and nobody waits for that call any more. A disk that has finished so slow a call

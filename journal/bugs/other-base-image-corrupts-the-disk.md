@@ -1,6 +1,7 @@
 # Another file of the base image's name changes the disk under a running guest
 Cause: disks. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** The destination had a later download of the base image. The unwritten parts of the disk changed.
 **What caused it.** Any file of that name would do for what the guest only reads.
 **The fix.** The need has the file's size. In a move, two different files must have the same SHA-256, which costs each host one reading of each version of the file. A version is known by its size and its times.

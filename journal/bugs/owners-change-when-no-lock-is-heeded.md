@@ -1,6 +1,7 @@
 # The guest's disks go to root if the source's copy dies and no lock is heeded
 Cause: arrival. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `cc89c90` first describes it.
 **How it showed.** With `remember_owner = 0`, or with both daemons down, the source's paused QEMU was killed after the handover. Its libvirt gave the disks to root, which makes the guest's writes fail on NFS.
 With the lock held, that libvirt waited 10 s for each disk.
 **What caused it.** Only a lock kept libvirt away. That ends with its daemon, and libvirt takes it only if it remembers owners.

@@ -1,6 +1,7 @@
 # With default ownership, a drain with no fault hangs the source's libvirtd
 Cause: arrival. State: fixed.
 
+**Found by.** An independent review.
 **How it showed.** An independent review drained 14 domains with 4 disks each. After 150 s, 8 had moved and 46 moves had been aborted, since libvirtd answered nothing. One domain with one disk took 10 s too long.
 **What caused it.** The fix of [the disks' owners](spare-copy-takes-the-guests-disks.md). Whenever a domain ends, also in Confirm, libvirt takes the lock of each disk to remove its attributes. Both daemons held that lock, so libvirt waited 10 s for each disk, with the domain locked.
 **The fix.** The source lets go for the time of Confirm, and locks another byte meanwhile, on which the destination lets go too. That drain now takes 5 s.

@@ -1,6 +1,7 @@
 # A guest that panics in its last rounds stays paused
 Cause: meanwhile. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** `on_crash=restart`, a watchdog's `dump` and `on_poweroff=restart` were never carried out. The drain said "safe".
 **What caused it.** libvirt's action waited for the job, and the move took the stop for a suspend. During a migration libvirt gives every stop the same reason.
 **The fix.** `Attempt` hears QEMU's own events, and cancels the job within 50 ms. The state that QEMU saves with the devices is checked before the root. libvirt resumes the guest as it cancels,

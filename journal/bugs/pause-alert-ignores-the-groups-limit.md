@@ -1,6 +1,7 @@
 # `GangwayPauseTooLong` ignores a group's limit
 Cause: answers. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** It fired for pauses that a group's limit allowed.
 
 **What caused it.** It compared the longest pause with the drain's limit.

@@ -1,6 +1,7 @@
 # A planted domain truncates a neighbour's disk, or takes all of its host's memory
 Cause: hostile. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** A serial port of the type `file` left a running neighbour's disk with 0 bytes. A domain whose record said 32 MiB took 3 GiB on a host of 1 GiB.
 **What caused it.** The check of XML allowed every file in an allowed directory, and the agent believed the record's size.
 **The fix.** No domain may write to a disk that another domain of that host has, or read one that it writes, unless that disk is `shareable`. A QEMU that is larger than the host's room is ended before it runs.

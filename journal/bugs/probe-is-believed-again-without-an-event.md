@@ -1,6 +1,7 @@
 # A probe is believed again, and no event says so
 Cause: down. State: fixed.
 
+**Found by.** An independent review.
 **How it showed.** By an independent review. The last `probe` event said that the probe was not believed, although it was again. A test that waits for the second event could fail by chance.
 **What caused it.** A probe that says "on" of a silent host is believed again, but only the trial on a live host wrote the event.
 **The fix.** Both write it.

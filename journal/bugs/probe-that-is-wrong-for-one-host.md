@@ -1,6 +1,7 @@
 # A power probe that is wrong for one host doubles its guests
 Cause: doubled. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `02284c2` first describes it.
 **How it showed.** The probe said "off" for one live host, and "on" for the others. That host's rack was cut off, and its domain was started in another rack while it ran on.
 **What caused it.** Unless `gangway doctor` is run, the probe is asked about a host only once that is silent, or as another's witness.
 **The fix.** Each coordinator tries the probe on every live host, at once and then every minute, with or without libvirt. If it says "off" and the host then answers, the store notes that, and "off" counts for

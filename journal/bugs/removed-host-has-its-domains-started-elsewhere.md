@@ -1,6 +1,7 @@
 # A host from which Gangway was removed has its domains started elsewhere
 Cause: doubled. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** After `apt remove gangway` the host was shut down. Its domain was booted on another host, and then autostarted on its own.
 **What caused it.** The package deleted the guard, and told the ledger nothing.
 **The fix.** `prerm` runs `gangwayd leave`, which gives up the domains. The hook is deleted only if no note is left. `gangway host forget` removes a host and its records.

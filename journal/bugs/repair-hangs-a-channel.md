@@ -1,6 +1,7 @@
 # A guest's channel is dead after a move
 Cause: memory. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** A guest whose `pty` channel had a slow reader arrived, and never sent another line. The only sign was a warning about repaired pages.
 **What caused it.** The destination's QEMU completed the waiting buffers as it loaded. Gangway took that for damage and put the old pages back, but the device had gone on.
 **The fix.** Pages are repaired before the load. A change after it aborts the move as `DEVICE_WROTE`, and the sixth such abort refuses the guest, with the remedy. So such a guest can no longer move while its reader is behind.

@@ -1,6 +1,7 @@
 # A repeated `vm reboot` fails after it took effect
 Cause: answers. State: fixed.
 
+**Found by.** The independent reviews of `3253054`.
 **How it showed.** `gangway` repeats a request whose reply was lost. The second `vm reboot` found the guest running, and exited with 1.
 
 **What caused it.** Only a guest that was down could be named.

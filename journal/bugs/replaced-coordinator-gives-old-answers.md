@@ -1,6 +1,7 @@
 # A replaced coordinator gives old answers
 Cause: safe. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** Cut off from the store, it listed a full rack as cordoned and empty, called it safe under the path `//v1/...`, and kept `gangway_coordinator` at 1.
 
 **What caused it.** The two lists used the status and dropped its warning. The check of the term went by the path's text, and the router did not. The metric never asked the store.

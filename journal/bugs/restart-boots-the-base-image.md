@@ -1,6 +1,7 @@
 # A restart boots a domain on its base image
 Cause: boot. State: partly fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** An overlay was put on a disk, and the power failed a second later, or while the daemon was down. The domain was booted elsewhere on the base image, for writing.
 **What caused it.** A domain's XML was read every 5 s, and the store's copy was trusted however long its host had run without reporting.
 **The fix.** The host looks at libvirt's directories every 100 ms, and publishes at once; that took 152 ms at most, at a load of 85. If that fails, the record is marked. The domains of a host that is known to have outlived its daemon's last word

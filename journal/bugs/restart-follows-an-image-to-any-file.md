@@ -1,6 +1,7 @@
 # A restarted domain's image opens any file of its new host
 Cause: hostile. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** A qcow2 image on shared storage named a file of the victim as its backing file or data file, and the guest read it.
 **What caused it.** The XML that was checked does not show those files.
 **The fix.** A domain that another host defined is started paused. Its backing files and every image that its QEMU has open are then checked as if the XML had named them, and it is ended if one is not allowed.

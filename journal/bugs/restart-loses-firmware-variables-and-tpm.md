@@ -1,6 +1,7 @@
 # A restart elsewhere gives a guest blank UEFI variables and a new TPM
 Cause: boot. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** Boot entries and sealed keys were gone, and the event said only `rebooted`.
 **What caused it.** A move carries both in the device state, so they were no need of a host.
 **The fix.** They are needs for a boot. It costs availability: unless they are on shared storage, such a domain waits for its own host.

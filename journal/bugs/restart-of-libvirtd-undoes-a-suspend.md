@@ -1,6 +1,7 @@
 # A suspend during a move is undone if libvirtd restarts
 Cause: meanwhile. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `f20c487` first describes it.
 **How it showed.** A domain was suspended in the last rounds of its move, and the source's libvirtd was killed. The domain ran again when libvirtd returned.
 **What caused it.** libvirt resumes a domain whose migration it ends. Gangway suspends it again, but only if it could ask for its state and suspend it just then.
 **The fix.** The attempt remembers a suspend that its watch has seen. If libvirtd fails, the domain's hold says that a suspend is owed, and it is made when libvirtd is back. The guest runs for that moment.

@@ -1,6 +1,7 @@
 # A destination whose daemon has restarted cannot send back a domain that will not resume
 Cause: arrival. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `157e594` first describes it.
 **How it showed.** A lock on a disk made the resume fail. If the daemon had died just after Finish, the domain stayed paused as `arriving`. If it died while it ended the refused copy, the domain was rebooted, although its source had it whole.
 **What caused it.** Only the first daemon knew that the domain had never run.
 **The fix.** After a refusal the daemon closes [the latch](held-copy-is-resumed-while-its-daemon-is-down.md), and then notes that the domain never ran and never will.

@@ -1,6 +1,7 @@
 # A lost guest is restored on a cordoned host
 Cause: cap. State: fixed.
 
+**Found by.** An independent review.
 **How it showed.** An independent review drained a rack under a low cap, and cordoned its hosts by name. A lost guest of that rack was still to be restored on one of them.
 
 **What caused it.** The rule that keeps a slow restore in its rack allowed every host of the drain: also one with a cordon of its own, another host that the drain names, and a host of another of its racks.

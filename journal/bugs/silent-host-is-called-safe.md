@@ -1,6 +1,7 @@
 # A host that cannot be asked is called safe to switch off
 Cause: safe. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** After a drain, the host's daemon was stopped and a domain was started there. `drains watch` and `drains report` exited with 0. So did a new drain, if the power probe had once found that host off.
 
 **What caused it.** Only the closing of a drain asked for an answer from each libvirt. Later answers took silence for an empty host, and went by old probes.

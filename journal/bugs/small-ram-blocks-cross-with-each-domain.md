@@ -1,6 +1,7 @@
 # A domain's small RAM blocks cross with each domain
 Cause: resends. State: partly fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `bdc3d83` first describes it.
 **How it showed.** By reading. The BIOS, option ROMs and ACPI tables are part of the device state, so equal pages of them cross once for each domain. They were in no count.
 **What caused it.** The engine moves only RAM blocks of over 2 MiB. It pairs them by size and name, and loading a device state may change the size of a small one.
 **The fix.** They are counted as `with_device_state`, and the report names them.

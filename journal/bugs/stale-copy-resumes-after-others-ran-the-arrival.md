@@ -1,6 +1,7 @@
 # The source's copy is resumed after an administrator has run the arrived one
 Cause: arrival. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `694318c` first describes it.
 **How it showed.** The destination's daemon died during Finish. An administrator resumed the paused domain, and it ended before the daemon was back. The daemon then reported that it had never run, and the source's copy went on with disks that had changed.
 **What caused it.** The note of arrival says only that Gangway has not resumed the domain. After Finish, anybody can.
 **The fix.** libvirt's hook notes an arriving copy that ends after its migration job has (`DomainNotes::was_resumable`). It may have run, so it is rebooted.

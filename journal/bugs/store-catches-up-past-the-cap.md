@@ -1,6 +1,7 @@
 # A member of the store that catches up passes its rack's cap
 Cause: cap. State: open.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d6062bd` first describes it.
 **How it showed.** A control host stands in a rack with the lowest cap that is accepted, and is cut off during a drain of other racks. When it is back, it takes more than that cap in one second.
 
 **What caused it.** etcd sends a follower all that it has missed as fast as TCP allows. It has no setting for a rate.

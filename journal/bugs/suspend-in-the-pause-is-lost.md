@@ -1,6 +1,7 @@
 # `virsh suspend` in the pause succeeds, and the guest runs
 Cause: meanwhile. State: open.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `02284c2` first describes it.
 **How it showed.** `virsh suspend` was given while Gangway had paused the domain. It reported success, and the domain ran at its destination.
 **What caused it.** libvirt's `qemuMigrationJobStart` lets `VIR_JOB_SUSPEND` through an outgoing migration's job, and a domain has one such job at a time. On a paused domain `qemuDomainSuspend` asks nothing of QEMU, sets no reason and sends no event.
 It fails only for a guest that is asleep or gone. QEMU cannot be saved unless it is stopped, and libvirt hears of each stop. So the command can be neither refused nor kept waiting.

@@ -1,6 +1,7 @@
 # Two hostile hosts have a third host's pages put into a guest of theirs
 Cause: hostile. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `d3dbad8` first describes it.
 **How it showed.** One listed the fingerprints of a neighbour's guest. The other, while it was drained into that rack, offered them, and the destination placed those pages. If the first was that destination, it could fetch them with the other's ticket.
 **What caused it.** A fingerprint is both the key of the rack's index, which any of its hosts may serve, and all that a source had to know to have a page placed.
 **The fix.** A source sends 4 more bytes for each page and each shared base, made from its digest and the names of both ends. Whichever host has the page checks them before it gives it away.

@@ -1,6 +1,7 @@
 # A guest's disks change places if their images have exchanged their names
 Cause: disks. State: fixed.
 
+**Found by.** A developer or an independent reviewer; who was not recorded. Commit `67f69a1` first describes it.
 **How it showed.** Two images of one running domain were given each other's names. The drain moved the domain, whose first disk was then the second's file.
 **What caused it.** A disk's file was the one of QEMU's descriptors that its path led to. Here each path led to one, but to the other disk's.
 **The fix.** The kernel's name for a descriptor follows a rename, and QEMU's monitor tells no descriptors. So the source reads QEMU's own records of which descriptor it got for which path (`opened_as.h`), and refuses the domain.

@@ -1,6 +1,7 @@
 # An unreadable record of a host, a group or a cordon is taken for no record
 Cause: stalls. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** `export-image` crashed the coordinator, guests of a `--separate-hosts` group shared a host, and moves were opened into a drained rack.
 
 **What caused it.** The accessors gave an empty record, or a null pointer that nobody checked.

@@ -1,6 +1,7 @@
 # `vm create` for a host that is off logs a reboot, and does not say where the guest is
 Cause: answers. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** It named one host, succeeded on another without a word, and logged a reboot of a guest that had never run.
 
 **What caused it.** A named host was asked only for room. So the guest was given to the dead host, and then restarted.

@@ -1,6 +1,7 @@
 # `vm create` no longer starts a guest elsewhere if its host is off
 Cause: answers. State: fixed.
 
+**Found by.** An independent check of the promises.
 **How it showed.** The check of the promises named a host that had lost power, and the emulated guest was refused. Promise F4 is that it is started on another host.
 
 **What caused it.** [The first fix for accepting such a host](vm-create-accepts-a-host-that-is-off.md) chose to refuse, as a review had suggested.

@@ -1,6 +1,7 @@
 # Watching commands lock their administrator out
 Cause: stalls. State: fixed.
 
+**Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** With 32 commands watching, `drains cancel` said that no coordinator answered.
 
 **What caused it.** One name could hold 32 connections, and the next was closed without a word.

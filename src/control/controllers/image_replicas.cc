@@ -214,28 +214,6 @@ ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
   return {.again = is_copying ? kRemindInterval : kLookAgain};
 }
 
-// A copy that a drain needs may cross uplinks that none of its moves uses. This asks for the
-// drain's cap on them, and says whether their leaders have it.
-bool ImageReplicas::is_under_cap(const proto::GuestRecord& guest,
-                                 const std::vector<std::string>& replicas) {
-  Names racks;
-  for (const std::string& host : replicas) {
-    if (cluster_.racks.live(host)) racks.insert(cluster_.records.rack_of(host));
-  }
-  const auto is_whole = [&](const auto& host) { return has(guest.image().hosts(), host); };
-  if (racks.size() < 2 || std::ranges::all_of(replicas, is_whole)) return true;
-  bool is_capped = true;
-  for (const std::string& holder : guest.image().hosts()) {
-    if (!is_leaving(guest, holder)) continue;
-    const proto::DrainRecord& drain = *cluster_.records.drain_of(holder);
-    cluster_.replica_racks[drain.gang().id()].insert(racks.begin(), racks.end());
-    for (const std::string& rack : racks) {
-      is_capped &= cluster_.racks.expects(rack, drain.gang().id(), drain.cap_bits_per_second());
-    }
-  }
-  return is_capped;
-}
-
 // No replica is forgotten until enough others are whole and within reach.
 std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord& guest) const {
   const proto::Image& image = guest.image();

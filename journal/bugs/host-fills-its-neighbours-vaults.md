@@ -1,11 +1,12 @@
 # A host can fill its neighbours' vaults
-Cause: hostile. State: fixed.
+Cause: hostile. State: partly fixed.
 
 **Found by.** A developer, while writing the threat model. It was a known issue without a test.
 **How it showed.** While a drain could enter its rack, a host to which nothing moved sent a neighbour frames until that one's disk was full. It could also use up the neighbour's 16,384 logs.
 **What caused it.** A mirror took all that any host of its rack sent.
-**The fix.** In each drain a writer may put twice the memory of the guests that the ledger has sent it. Beyond that it may put until it has taken as much as is left of the disk. It may start 1,024 logs (`replication/mirror_shares.h`).
-The second rule is there because an honest log has no fixed size: a guest may write much, and an aborted move leaves its pages.
-**What remains.** The count is for one drain, and is lost when the mirror's daemon restarts. So each further drain or restart lets a hostile host take half of what is left.
-**The cost.** A mirror whose disk is more than half filled by such an honest log refuses it, as it did when it was full, and the writer turns to the next host. The ledger's list of a rack's hosts grows by 6 bytes for each destination.
-**The test.** `MirrorTest.LetsNoNeighbourFillItsDiskUnlessTheLedgerHasSentItThatMuch`, `MirrorTest.LetsNoNeighbourUseUpItsLogs`.
+**The fix.** In each drain a writer may start 1,024 logs. If that drain has opened no move to it, it may put until it has taken as much as is left of the disk (`replication/mirror_shares.h`).
+**The cost.** The ledger's list of a rack's hosts grows by 2 bytes for each destination.
+**What is left.** A host to which the drain has opened a move can still fill its neighbours' disks, and a host can attract a move by claiming much room.
+A bound for such a host was built, and [stalled honest drains](mirror-refuses-an-honest-log.md), which is worse. An honest log has no fixed size, and a mirror cannot tell its pages from invented ones. So any bound short of the disk refuses some move that would have fitted.
+For the other hosts, the count is for one drain, and is lost when the mirror's daemon restarts. So each further drain or restart lets one take half of what is left.
+**The test.** `MirrorTest.LetsNoNeighbourFillItsDiskUnlessTheDrainHasSentItAGuest`, `MirrorTest.LetsNoNeighbourUseUpItsLogs`. For what is left, `tests/defects/hostile/destination_fills_its_mirrors_disk.py`.

@@ -3,7 +3,6 @@
 namespace gangway::replication {
 namespace {
 
-constexpr uint64_t kBytesPerArrivingByte = 2;
 constexpr uint64_t kMaxBetweenLooks = 16 * kMiB;
 constexpr uint64_t kBlockBytes = 4 * kKiB;
 
@@ -16,11 +15,10 @@ void MirrorShares::add_log(const std::string& gang, const std::string& writer, v
   logs.insert(log);
 }
 
-bool MirrorShares::has_room(const std::string& gang, const std::string& writer,
-                            uint64_t arriving_bytes, const std::function<uint64_t()>& free_bytes) {
+bool MirrorShares::has_room(const std::string& gang, const std::string& writer, bool is_destination,
+                            const std::function<uint64_t()>& free_bytes) {
   Share& share = shares_[gang][writer];
-  if (share.bytes <= share.allowed || share.bytes / kBytesPerArrivingByte < arriving_bytes)
-    return true;
+  if (is_destination || share.bytes <= share.allowed) return true;
   const uint64_t free = free_bytes();
   if (free <= share.bytes) return free == 0;
   share.allowed = share.bytes + std::min((free - share.bytes) / 2, kMaxBetweenLooks);

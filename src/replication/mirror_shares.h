@@ -8,12 +8,12 @@
 
 namespace gangway::replication {
 
-// Bounds what each neighbour can put into this host's vault in one gang, so that a hostile one
-// cannot fill it. A state machine without I/O. It forgets all when the daemon restarts.
+// Bounds what each neighbour can put into this host's vault in one gang. A state machine without
+// I/O. It forgets all when the daemon restarts.
 //
-// A writer may always put twice the memory of the guests that the ledger has sent it. Beyond that,
-// as for a guest that writes much or a move that was aborted, it may put until it has taken as much
-// as is left.
+// A writer to which the gang has opened no move may put until it has taken as much as is left. The
+// bytes of a destination have no bound, since an honest log has none: a guest may write for any
+// time, and the pages of an aborted move or a deleted guest stay in it.
 class MirrorShares {
  public:
   static constexpr size_t kMaxLogs = 1024;  // a writer starts one with each start of its daemon
@@ -21,7 +21,7 @@ class MirrorShares {
   // Throws Error::kNoRoom if the log is new, and the writer has too many.
   void add_log(const std::string& gang, const std::string& writer, vault::LogId log);
   // `free_bytes` is called only if it matters. It gives 0 if the disk refuses frames by itself.
-  bool has_room(const std::string& gang, const std::string& writer, uint64_t arriving_bytes,
+  bool has_room(const std::string& gang, const std::string& writer, bool is_destination,
                 const std::function<uint64_t()>& free_bytes);
   void add_frame(const std::string& gang, const std::string& writer, vault::Extent extent);
   void keep_only(const std::function<bool(const std::string& gang)>& is_open);

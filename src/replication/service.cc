@@ -39,7 +39,7 @@ Task<> require_room(const Vault& vault, rack::Member& member, MirrorShares& shar
                     const std::string& gang, const std::string& writer) {
   const auto has_room = [&](const proto::GangAccess& access) {
     const auto host = std::ranges::find(access.hosts(), writer, &proto::GangAccess::Host::name);
-    return shares.has_room(gang, writer, host == access.hosts().end() ? 0 : host->arriving_bytes(),
+    return shares.has_room(gang, writer, host != access.hosts().end() && host->is_destination(),
                            [&] { return vault.free_bytes(); });
   };
   const auto access = co_await member.permissions().get(gang, has_room);

@@ -115,6 +115,8 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
     for (const auto& [guest_name, guest] : guests)
       ledger::permit_fetches(guest, request.gang(), host);
     for (const auto& [id, move] : moves) {
+      if (move.gang() == request.gang() && move.destination() == name)
+        host.set_is_destination(true);
       if (guests.contains(move.guest()))
         ledger::permit_fetches(guests.at(move.guest()), move, request.gang(), host);
     }

@@ -8,7 +8,7 @@ namespace {
 void permit(const proto::GuestDefinition& definition, proto::GangAccess::Host& host) {
   const std::string domain = definition.isolated() ? "tenant " + definition.tenant() : "";
   if (!has(host.dedup_domains(), domain)) host.add_dedup_domains(domain);
-  host.set_arriving_bytes(host.arriving_bytes() + definition.memory_bytes());
+  host.set_is_destination(true);
 }
 
 }  // namespace

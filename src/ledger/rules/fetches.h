@@ -6,7 +6,7 @@
 namespace gangway::ledger {
 
 // Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
-// it. The guest's memory is added to the host's `arriving_bytes`.
+// it. The host is then a destination of that gang.
 void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
                     proto::GangAccess::Host& host);
 

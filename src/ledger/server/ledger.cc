@@ -37,7 +37,12 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
     if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
   });
-  moves.observe([this](const std::string& name, const auto*, const proto::MoveRecord* after) {
+  moves.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (after != nullptr) ++destinations_[{after->gang(), after->destination()}];
+    if (before != nullptr) {
+      const auto entry = destinations_.find({before->gang(), before->destination()});
+      if (--entry->second == 0) destinations_.erase(entry);
+    }
     winding_down_.erase(name);
     if (after != nullptr && is_winding_down(*after)) winding_down_.insert(name);
   });

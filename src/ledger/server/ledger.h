@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <set>
 
 #include "ledger/rules/guests.h"
@@ -60,6 +61,11 @@ class Ledger {
   // The keys in `moves` of those that are winding down (see is_winding_down()).
   const std::set<std::string>& winding_down() const { return winding_down_; }
 
+  // Whether `moves` has a move of that gang to that host. It has none that is still open.
+  bool has_move_to(const std::string& gang, const std::string& host) const {
+    return destinations_.contains({gang, host});
+  }
+
   // The key of an unreadable record that may say that this host is needed, or "" if there is none.
   std::string unreadable_record_about(const std::string& host) const;
 
@@ -93,6 +99,7 @@ class Ledger {
   std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
   std::set<std::string> winding_down_;
+  std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;
   Time clock_began_ = now();
 };

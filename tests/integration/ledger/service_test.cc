@@ -516,6 +516,30 @@ TEST_F(ServiceTest, BelievesABrokenPromiseOnlyFromTheSourceOfAnOrderedMove) {
   });
 }
 
+// Its log keeps that move's pages, so its mirrors must go on taking it.
+TEST_F(ServiceTest, AHostStaysADestinationOfItsDrainWhenItsGuestHasGone) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto destinations = [&](std::string gang) -> Task<std::string> {
+      const proto::GangAccess access = co_await settle([&] { return source_->check_gang(gang); });
+      std::string names;
+      for (const auto& each : access.hosts()) names += each.is_destination() ? each.name() : "";
+      co_return names;
+    };
+    co_await cluster_.put(ledger().drains.key("other"), drain_record().SerializeAsString());
+    EXPECT_EQ(co_await destinations("d"), "");
+    co_await change(source_, open(7));
+    EXPECT_EQ(co_await destinations("d"), "destination");
+    co_await change(source_, abort(7));
+    co_await catch_up();
+    etcd::Transaction removal;
+    ledger().stage(removal, "g", ledger().guests.revision("g"), {.remove = true});
+    co_await cluster_.etcd().transact(removal, 60s);
+    EXPECT_EQ(co_await destinations("d"), "destination");
+    EXPECT_EQ(co_await destinations("other"), "");
+  });
+}
+
 TEST_F(ServiceTest, AnswersAHostsFloodOfCallsOnlyAtItsShare) {
   run([&]() -> Task<> {
     co_await prepare();

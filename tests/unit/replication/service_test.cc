@@ -28,7 +28,7 @@ TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
   run_until([&] { return mirror.vault.size() == 1; });
 }
 
-TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskUnlessTheLedgerHasSentItThatMuch) {
+TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskUnlessTheDrainHasSentItAGuest) {
   constexpr uint64_t kDiskBytes = 16 * kMiB;
   const Host& mirror = hosts_[1];
   if (::mount("tmpfs", mirror.directory.c_str(), "tmpfs", 0, "size=16m") != 0)
@@ -57,7 +57,7 @@ TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskUnlessTheLedgerHasSentItThatMuch) {
   ASSERT_GT(mirror.vault.free_bytes(), kDiskBytes * 2 / 5);
 
   proto::GuestRecord& guest = members_.ledger.guests["arriving"];
-  guest.mutable_definition()->set_memory_bytes(kDiskBytes / 2);
+  guest.mutable_definition()->set_memory_bytes(kPageSize);  // it writes much
   guest.mutable_move()->set_gang("gang");
   guest.mutable_move()->set_destination("b3");
   EXPECT_NO_THROW(fill_to(kDiskBytes * 7 / 8));

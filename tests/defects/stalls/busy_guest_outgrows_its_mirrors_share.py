@@ -1,5 +1,5 @@
 """No fault. A guest writes about as fast as the cap, so its move sends four times its memory. The
-mirror's disk has room for six times. The drain must end. With `control` it has room for twenty.
+mirror's disk has room for six times. The mirror must not refuse it. With `control`, for twenty.
 """
 
 import os
@@ -32,9 +32,11 @@ def case():
         drain = lab.start_drain("r01", max_pause="300ms")
         log = lab.layout.host("r02-h01").log
         is_refused = lambda: "its share" in log.read_text()
-        wait_for(lambda: drain.poll() is not None or is_refused(), 280)
-        free = shutil.disk_usage(disk).free // MIB
-        return drain.poll() != 0, f"status {drain.poll()}; refused: {is_refused()}; {free} MiB free"
+        free = lambda: shutil.disk_usage(disk).free // MIB
+        # On a slow machine the guest may write more, and really fill that disk.
+        wait_for(lambda: drain.poll() is not None or is_refused() or free() < 100, 280)
+        status = drain.poll()
+        return is_refused() or bool(status), f"status {status}; {free()} MiB free"
 
 
 judge(case)

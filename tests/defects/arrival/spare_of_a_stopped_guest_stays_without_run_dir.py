@@ -1,0 +1,34 @@
+"""The source's daemon dies after its pause, the move commits without it, the guest is stopped
+at its destination, and the source's run_dir is emptied. The next daemon must end the spare copy.
+With `control`, run_dir stays.
+"""
+
+# Open: the guest has no record, and the id of its move was in run_dir.
+
+import sys
+
+from harness import wait_for
+from small import A, B, B2, run, soon
+from test_domain_arrivals import drain_held, start
+from test_held_copies import empty_run_dir, holders
+
+
+def case(lab, fleet):
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "resumed") as (drain, _, destination):
+        (mirror,) = {B, B2} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit yet
+    wait_for(lambda: "moved to" in fleet.log(A))
+    lab.command("strike", "kill", A)
+    lab.command("undo", "kill", mirror)
+    wait_for(lambda: not lab.vms()["web"]["uncommitted_source"], 40)
+    fleet.domain(destination, "web").destroy()
+    wait_for(lambda: "web" not in lab.vms())
+    if "control" not in sys.argv:
+        empty_run_dir(lab, A)
+    lab.command("undo", "kill")
+    has_ended = soon(lambda: A not in fleet.copies("web"), 20)
+    return not has_ended, f"its copies are {fleet.copies('web')}; holders: {len(holders(lab))}"
+
+
+run(case)

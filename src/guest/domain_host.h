@@ -79,7 +79,8 @@ class DomainHost {
   // Starts the domain paused, unless it is active. It changes no definition and no managed save.
   // kOwn is this host's definition if it has one, and else `saved`. It refuses `saved` if its disks
   // show that it is out of date, by an overlay or by a change mark of the instance `last_run`.
-  enum class From { kOwn, kSaved };
+  // kNative is as kOwn, for a domain that has never come from another host.
+  enum class From { kOwn, kNative, kSaved };
   virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
                     uint64_t last_run) = 0;
   // Writes or removes a mark beside each disk. It tells other hosts that the instance has a newer

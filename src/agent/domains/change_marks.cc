@@ -14,7 +14,9 @@ constexpr Duration kMarkDelay = 100ms;
 constexpr Duration kRetryInterval = 2s;
 
 uint64_t digest_of(const DomainHost::Description& found) {
-  return page::hash_text(found.saved.SerializeAsString());
+  proto::SavedDomain saved = found.saved;
+  saved.clear_idle_overlays();  // they are no part of the definition
+  return page::hash_text(saved.SerializeAsString());
 }
 
 }  // namespace
@@ -27,6 +29,7 @@ void ChangeMarks::note_published(const guest::LocalGuest& instance,
   if (std::exchange(domain.is_earlier, false) || is_new)
     domain.marked.insert(found.disks.begin(), found.disks.end());  // by an earlier daemon
   domain.uuid = found.definition.libvirt().uuid();
+  domain.has_differed = false;
   domain.stamp = found.stamp;
   domain.digest = digest_of(found);
   domain.is_marked &= domain.disks == found.disks;
@@ -48,8 +51,16 @@ void ChangeMarks::note_earlier(const guest::LocalGuest& instance,
 void ChangeMarks::note_described(const guest::LocalGuest& instance,
                                  const DomainHost::Description& found) {
   const auto entry = published_.find(instance.instance());
-  if (entry != published_.end() && entry->second.digest != digest_of(found))
-    entry->second.mark_at = std::min(entry->second.mark_at, now() + kMarkDelay);
+  if (entry == published_.end()) return;
+  Published& domain = entry->second;
+  if (domain.digest != digest_of(found)) {
+    domain.has_differed = true;
+    domain.mark_at = std::min(domain.mark_at, now() + kMarkDelay);
+  } else if (!domain.is_earlier && !domain.has_differed) {
+    // libvirt also writes a definition that has not changed, as when a backup ends.
+    domain.stamp = found.stamp;
+    domain.mark_at = Time::max();
+  }
 }
 
 void ChangeMarks::note_stamp(const guest::LocalGuest& instance, uint64_t stamp) {

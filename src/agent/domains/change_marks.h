@@ -39,7 +39,8 @@ class ChangeMarks {
     bool is_marked = false;      // all of `disks` have one
     Time next_try = Time::min();
     bool has_failed = false;
-    bool is_earlier = false;  // it is known only by note_earlier()
+    bool has_differed = false;  // so the ledger may have got that, without an answer
+    bool is_earlier = false;    // it is known only by note_earlier()
   };
 
   Task<> set(uint64_t instance, Published& domain, bool is_changed);

@@ -221,13 +221,13 @@ class Host final : public DomainHost {
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
             uint64_t last_run) override {
     // A transient domain has no definition here. What this host wrote as it last ran it is as good.
-    const bool is_own_xml = from == From::kOwn && saved.author() == name_;
+    const bool is_own_xml = from == From::kNative && saved.author() == name_;
     connection_.call(
         "starting a domain", uuid, kStartTimeout,
         [=, allowed = allowed_for(saved)](virConnectPtr to) {
           const DomainHandle known = find_domain(to, uuid);
           if (known && check(virDomainIsActive(known.get())) != 0) return;
-          if (known && from == From::kOwn) {
+          if (known && from != From::kSaved) {
             check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
             remove_old_marks(to, saved, uuid, last_run);
             return remove_left_links(to, known);

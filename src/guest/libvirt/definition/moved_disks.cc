@@ -75,6 +75,10 @@ std::string with_moved_disks(const std::string& xml, const proto::SavedDomain& s
   visit_differing(live.child("domain"), next.child("domain"),
                   [&](pugi::xml_node disk, pugi::xml_node running) {
                     if (has(saved.other_disks(), target_of(disk))) return;
+                    // The running disk was checked only for the access that it has, and another
+                    // host has written `saved`.
+                    const char* const kOnlyRead = "readonly|transient|self::*[@device!='disk']";
+                    if (running.select_node(kOnlyRead) && !disk.child("readonly")) return;
                     follow(disk, running);
                     has_moved = true;
                   });

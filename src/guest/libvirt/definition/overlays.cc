@@ -149,9 +149,13 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
   constexpr size_t kMaxDomains = 16384;
   constexpr int kMaxListed = 64;
-  // The disks that each domain has written, with the word of each as it was left.
+  constexpr size_t kMaxOverlays = 16;
+  struct Known {
+    std::set<Path> written, backing;
+    std::deque<std::string> words;  // of the last overlays that it has committed, as it left them
+  };
   static std::mutex mutex;
-  static auto& known = *new std::map<std::string, std::map<Path, std::string>>;
+  static auto& known = *new std::map<std::string, Known>;
   if (!live.attribute("id")) return;
   const auto add = [&](const std::string& word) {
     if (!word.empty() && saved.idle_overlays_size() < kMaxListed) saved.add_idle_overlays(word);
@@ -163,23 +167,24 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
     add(word_for(scratch.attribute().value(), Idle::kScratch));
 
   std::unique_lock lock(mutex);
-  const std::map<Path, std::string> before = known[live.child_value("uuid")];
+  const Known before = known[live.child_value("uuid")];
   lock.unlock();
-  std::map<Path, std::string> after;
-  for (const Path& disk : written_disks(connection, live)) after[disk] = "";
-  std::set<Path> backing_files;
+  Known after{.written = written_disks(connection, live), .words = before.words};
   for (const auto& file : live.select_nodes("devices/disk//backingStore/source/@file"))
-    backing_files.insert(file.attribute().value());
-  for (const auto& [image, left_as] : before) {
-    if (after.contains(image)) continue;
-    if (backing_files.contains(image)) {
-      after[image] = "";
-      continue;
+    after.backing.insert(file.attribute().value());
+  // Only a commit leaves an overlay, and each is looked at once. Storage that the domain has left
+  // may be switched off, and must not be touched.
+  const auto was_backing = [&](const Path& disk) { return before.backing.contains(disk); };
+  if (std::ranges::any_of(after.written, was_backing)) {
+    for (const std::set<Path>* images : {&before.written, &before.backing}) {
+      for (const Path& image : *images) {
+        if (!after.written.contains(image) && !after.backing.contains(image))
+          after.words.push_back(word_for(image, Idle::kWhileUnchanged));
+      }
     }
-    const std::string word = word_for(image, Idle::kWhileUnchanged);
-    if (word.empty() || (!left_as.empty() && word != left_as)) continue;
-    add(after[image] = word);
   }
+  while (after.words.size() > kMaxOverlays) after.words.pop_front();
+  for (const std::string& word : after.words) add(word);
   lock.lock();
   if (known.size() > kMaxDomains) known.clear();
   known[live.child_value("uuid")] = std::move(after);

@@ -18,8 +18,8 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain);
 void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain& saved = {});
 
 // Lists the images that the search is to pass over: the scratch files of the domain's backup, and
-// the overlays that it has left since this daemon first saw it, for as long as nobody writes to
-// them. Their headers and times cannot tell them from an overlay in use. `live` is the domain's
+// the overlays that it has committed since this daemon first saw it, for as long as nobody writes
+// to them. Their headers and times cannot tell them from an overlay in use. `live` is the domain's
 // <domain>. For the work of a Connection's call.
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved);
 

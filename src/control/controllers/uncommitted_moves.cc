@@ -1,6 +1,7 @@
 #include "control/controllers/uncommitted_moves.h"
 
 #include "control/controllers/restart_gate.h"
+#include "control/requests/accepted_store.h"
 #include "control/drain/stall_clock.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
@@ -84,7 +85,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   } else if (failed && cluster_.racks.live(move.source())) {
     // A host that an accepted backup lacks may run the guest too.
     if (!awaited_after_new_store(cluster_, fencing_, *guest).empty() ||
-        !cluster_.records.former.all().empty())
+        !why_former_hosts_are_awaited(cluster_.records).empty())
       return kPollInterval;
     queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
                  Event{.kind = std::string(kRestored),

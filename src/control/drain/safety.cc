@@ -1,5 +1,6 @@
 #include "control/drain/safety.h"
 
+#include "control/requests/accepted_store.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -52,12 +53,7 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
       return fmt::format("{} does not trust the store; see `gangway status`", host);
     }
   }
-  const proto::StoreMark* former = records.former.find(kFormerStore);
-  if (!records.former.unreadable().empty() ||
-      (former != nullptr && former->hosts() != ledger.hosts_digest())) {
-    return "the store that was lost had other hosts than this one, and one may stand there; start "
-           "every host's daemon, or see `gangway store accept --help`";
-  }
+  if (std::string why = why_former_hosts_are_awaited(records); !why.empty()) return why;
   if (drain.has_trial()) return "a trial empties no host";
   const Names hosts = records.hosts_in(drain);
   if (hosts.empty()) return "the ledger knows of no host there";

@@ -1,6 +1,27 @@
 #include "control/requests/accepted_store.h"
 
 namespace gangway::control {
+namespace {
+
+proto::StoreMark latest_disputed(const ledger::Ledger& ledger) {
+  proto::StoreMark latest;
+  for (const auto& [host, dispute] : ledger.disputes.all()) {
+    if (dispute.record.mark().revision() > latest.revision()) latest = dispute.record.mark();
+  }
+  return latest;
+}
+
+// Whether a host that has followed this store since the last acceptance disputes it. A restored
+// store counts the same revisions again, so the marks of two losses cannot be compared.
+bool is_new_loss(const ledger::Ledger& ledger) {
+  return std::ranges::any_of(ledger.disputes.all(), [&](const auto& entry) {
+    const proto::DisputeRecord& dispute = entry.second.record;
+    return dispute.has_mark() && !dispute.accepted() && !dispute.was_silent() &&
+           ledger.hosts.find(entry.first) != nullptr;
+  });
+}
+
+}  // namespace
 
 Task<> mark_stale_starts(ClusterView& cluster, std::string host) {
   const auto& guests = cluster.ledger.guests;
@@ -19,29 +40,47 @@ Task<> mark_stale_starts(ClusterView& cluster, std::string host) {
   }
 }
 
-Task<> await_former_hosts(ClusterView& cluster, proto::StoreMark latest) {
-  if (latest.hosts() == 0) co_return;  // an earlier release has written that mark
+Task<uint64_t> await_former_hosts(ClusterView& cluster) {
   const auto& former = cluster.records.former;
+  uint64_t hosts = 0;
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    former.require_readable(std::string(kLatestMark));
+    const proto::StoreMark* known = former.find(kLatestMark);
+    const proto::StoreMark latest = latest_disputed(cluster.ledger);
+    hosts = known != nullptr ? known->hosts() : 0;
+    if (latest.hosts() == 0) return {};  // there is none, or an earlier release has written it
+    const bool is_same_loss =
+        known != nullptr && known->store() == latest.store() && !is_new_loss(cluster.ledger);
     // A host that was off may bring an older mark.
-    const proto::StoreMark* known = former.find(kFormerStore);
-    if (known == nullptr || known->store() != latest.store() ||
-        known->revision() < latest.revision()) {
-      former.renew(transaction, kFormerStore, latest);
-    }
+    if (is_same_loss && latest.revision() <= known->revision()) return {};
+    former.renew(transaction, kLatestMark, latest);
+    if (!is_same_loss || latest.hosts() != hosts) former.renew(transaction, kFormerStore, latest);
+    hosts = latest.hosts();
     return {};
   });
+  co_return hosts;
 }
 
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event) {
   const auto& former = cluster.records.former;
   co_await cluster.term.change([&](etcd::Transaction& transaction) {
-    if (!former.all().empty() || !former.unreadable().empty()) {
+    if (former.find(kFormerStore) != nullptr ||
+        former.unreadable().contains(std::string(kFormerStore))) {
       former.renew(transaction, kFormerStore, {});
       transaction.writes[former.key(kFormerStore)] = std::nullopt;
     }
     return event;
   });
+}
+
+std::string why_former_hosts_are_awaited(const Records& records) {
+  const proto::StoreMark* former = records.former.find(kFormerStore);
+  if (!records.former.unreadable().contains(std::string(kFormerStore)) &&
+      (former == nullptr || former->hosts() == records.ledger.hosts_digest())) {
+    return "";
+  }
+  return "the store that was lost had other hosts than this one, and one may stand there; start "
+         "every host's daemon, or see `gangway store accept --help`";
 }
 
 }  // namespace gangway::control

@@ -9,9 +9,11 @@ namespace gangway::control {
 // host reports each as failed unless it runs it. So each passes the RestartGate again.
 Task<> mark_stale_starts(ClusterView& cluster, std::string host);
 
-// Notes which hosts the later store had, by the latest mark of those that dispute this one. A host
-// that this store lacks may stand in any rack. So no place is safe while the two sets differ.
-Task<> await_former_hosts(ClusterView& cluster, proto::StoreMark latest);
+// Notes which hosts the lost store had, and returns their digest, or 0 if no mark has one. It goes
+// by the latest mark of all acceptances since that loss, which stays in kLatestMark. A host that
+// this store lacks may stand in any rack. So kFormerStore stays until the two sets are the same.
+Task<uint64_t> await_former_hosts(ClusterView& cluster);
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event);
+std::string why_former_hosts_are_awaited(const Records& records);  // or nothing
 
 }  // namespace gangway::control

@@ -158,7 +158,7 @@ Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
 
 // A guest that was down in the backup may have been started anywhere since. One that is lost later
 // gets the same note from its host's PowerRecord.
-static Task<> note_backup_in_lost_guests(ClusterView& cluster, proto::StoreMark latest) {
+static Task<> note_backup_in_lost_guests(ClusterView& cluster, uint64_t later_hosts) {
   const auto& guests = cluster.ledger.guests;
   const auto is_lost = [&](const std::string& name) {
     const proto::GuestRecord* guest = guests.find(name);
@@ -173,7 +173,7 @@ static Task<> note_backup_in_lost_guests(ClusterView& cluster, proto::StoreMark 
     co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       if (!is_lost(name)) return {};
       ledger::Effect noted{.guest = *guests.find(name)};
-      noted.guest->mutable_restart()->mutable_from_backup()->set_hosts(latest.hosts());
+      noted.guest->mutable_restart()->mutable_from_backup()->set_hosts(later_hosts);
       cluster.records.stage(transaction, name, guests.revision(name), noted);
       return {};
     });
@@ -188,20 +188,18 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
                 request.store_id());
   }
   api::AcceptedStore reply;
-  proto::StoreMark latest;
   for (const auto& [host, dispute] : ledger_.disputes.all()) {
-    if (!dispute.record.has_mark()) continue;
-    reply.add_hosts(host);
-    if (dispute.record.mark().revision() >= latest.revision()) latest = dispute.record.mark();
+    if (dispute.record.has_mark()) reply.add_hosts(host);
   }
-  if (!reply.hosts().empty()) co_await note_backup_in_lost_guests(reconciler->cluster, latest);
+  const uint64_t later_hosts = co_await await_former_hosts(reconciler->cluster);
+  if (!reply.hosts().empty()) co_await note_backup_in_lost_guests(reconciler->cluster, later_hosts);
   // These may have disputed it too, and may run guests that it has elsewhere.
   std::vector<std::string> silent;
   for (const auto& [host, stored] : ledger_.hosts.all()) {
     if (!reply.hosts().empty() && !reconciler->cluster.racks.live(host)) silent.push_back(host);
   }
   for (const std::string& host : silent) {
-    co_await reconciler->fencing.note_backup(host, latest.hosts());
+    co_await reconciler->fencing.note_backup(host, later_hosts);
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           if (ledger_.disputes.revision(host) != 0) return {};
@@ -215,8 +213,6 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
   if (request.no_hosts_missing()) {
     const Event event{actor, "former-hosts", "", "", "no host of the lost store is missing"};
     co_await stop_awaiting_former_hosts(reconciler->cluster, event);
-  } else {
-    co_await await_former_hosts(reconciler->cluster, latest);
   }
   for (const std::string& host : reply.hosts()) {
     co_await mark_stale_starts(reconciler->cluster, host);

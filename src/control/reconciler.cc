@@ -179,6 +179,12 @@ void Reconciler::publish_silent_racks() {
   cluster.term.start("telling of silent racks", publishing_.run(0s, tell));
 }
 
+Task<Semaphore::Permit> Reconciler::await_turn() {
+  Semaphore::Permit permit = co_await one_change_.acquire();
+  co_await cluster.term.settle_changes();  // the last turn may have ended with an unanswered write
+  co_return std::move(permit);
+}
+
 OtherDrains Reconciler::other_drains(const std::string& drain) const {
   OtherDrains others;
   for (const auto& [id, other] : drains_) {

@@ -25,8 +25,9 @@ class Reconciler {
   UncommittedMoves uncommitted_moves{cluster, fencing};
   Recovery recovery{cluster, fencing, [this](const std::string& name) { return drain_of(name); }};
   ImageReplicas images{cluster};
-  Semaphore one_change;  // administrators' changes are checked against each other's results
 
+  // Administrators' changes are checked against each other's results, so they take turns.
+  Task<Semaphore::Permit> await_turn();
   OtherDrains other_drains(const std::string& drain) const;
   std::string drain_of(const std::string& guest) const;  // the open one, or nothing
   Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long
@@ -47,6 +48,7 @@ class Reconciler {
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
+  Semaphore one_change_;
   SoleTask publishing_, removing_trials_, gc_;
   SoleTask logging_notices_, storing_clock_, noting_former_hosts_;
 };

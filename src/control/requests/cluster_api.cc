@@ -78,7 +78,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
 
 Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const auto permit = co_await reconciler->one_change.acquire();
+  const auto permit = co_await reconciler->await_turn();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   if (!request.has_cordoned())
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
@@ -152,7 +152,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
 
 Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const auto permit = co_await reconciler->one_change.acquire();
+  const auto permit = co_await reconciler->await_turn();
   co_await control::forget_host(reconciler->cluster, request.host(), actor);
 }
 

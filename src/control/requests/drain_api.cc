@@ -144,7 +144,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   drain.set_started_unix_ms(unix_ms());
   drain.set_coordinator_term(term.number());
 
-  const auto permit = co_await reconciler->one_change.acquire();
+  const auto permit = co_await reconciler->await_turn();
   drain.set_started_after(ledger_.cache.revision());
   std::string id = drain.gang().id();
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {

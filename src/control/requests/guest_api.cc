@@ -248,7 +248,7 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
   };
   co_await cluster.term.until([&] { return std::ranges::all_of(request.vms(), is_settled); },
                               kJoinWait);
-  auto pass = co_await reconciler->one_change.acquire();
+  auto pass = co_await reconciler->await_turn();
 
   // Room is found for all before any is created; first for those that have no choice of host.
   struct Newcomer {

@@ -80,6 +80,10 @@ void status(Invocation& invocation, const Options&) {
   Columns columns;
   const auto leaders = names_where(status.store(), &api::StoreMember::leader);
   add_disputes(columns, status);
+  if (status.awaits_former_hosts()) {
+    columns.add({"OTHER HOSTS", "the store that was lost had other hosts, so no place is safe"});
+    columns.add({"", "start every host's daemon, or see `gangway store accept --help`"});
+  }
   if (const proto::BrokenPromise& broken = status.broken_promise(); status.has_broken_promise()) {
     columns.add(
         {"BROKEN PROMISE",

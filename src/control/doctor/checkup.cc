@@ -79,6 +79,11 @@ class Checkup {
       add(problem("store", "it does not trust the store", "See `gangway status`, and store.md."),
           dispute.host());
     }
+    if (status.awaits_former_hosts()) {
+      add(problem("store", "the store that was lost had other hosts, so no place is called safe",
+                  "Start every host's daemon, or see `gangway store accept --help`."),
+          "");
+    }
     for (const std::string& key : status.unreadable_records())
       add(problem("store", fmt::format("the record {} is unreadable", key), "See store.md."), "");
     for (const std::string& text : status.differing_settings())

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/controllers/uncommitted_moves.h"
+#include "control/requests/accepted_store.h"
 #include "control/reserves.h"
 
 namespace gangway::control {
@@ -50,6 +51,7 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
     if (!reason.empty() && obstacles.size() < kMaxObstacles)
       obstacles.insert(guest + ": " + reason);
   };
+  note("store", why_former_hosts_are_awaited(records));
   Names needing;  // the guests that need one of its hosts
   Names groups;   // of those that are to leave
   for (const std::string& host : records.hosts_in(drain)) {

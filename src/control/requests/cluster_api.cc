@@ -314,6 +314,7 @@ Task<api::Status> ClusterApi::status() {
     dispute.set_host(host);
     dispute.set_store_id(store_name(stored.record.mark().store()));
   }
+  status.set_awaits_former_hosts(!why_former_hosts_are_awaited(records_).empty());
   for (const std::string& key : ledger_.cache.unreadable_keys()) status.add_unreadable_records(key);
   for (const std::string& text : coordinator_.differing_settings())
     status.add_differing_settings(text);

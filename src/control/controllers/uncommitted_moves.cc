@@ -1,8 +1,8 @@
 #include "control/controllers/uncommitted_moves.h"
 
 #include "control/controllers/restart_gate.h"
-#include "control/requests/accepted_store.h"
 #include "control/drain/stall_clock.h"
+#include "control/requests/accepted_store.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/server/disputes.h"

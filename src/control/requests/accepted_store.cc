@@ -21,6 +21,14 @@ bool is_new_loss(const ledger::Ledger& ledger) {
   });
 }
 
+// It shows that hosts were missing, whatever an administrator has said.
+bool has_unknown_host_come(const ledger::Ledger& ledger) {
+  return std::ranges::any_of(ledger.disputes.all(), [&](const auto& entry) {
+    return entry.second.record.has_mark() && !entry.second.record.accepted() &&
+           ledger.hosts.find(entry.first) == nullptr;
+  });
+}
+
 }  // namespace
 
 Task<> mark_stale_starts(ClusterView& cluster, std::string host) {
@@ -46,15 +54,16 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     former.require_readable(std::string(kLatestMark));
     const proto::StoreMark* known = former.find(kLatestMark);
-    const proto::StoreMark latest = latest_disputed(cluster.ledger);
+    proto::StoreMark latest = latest_disputed(cluster.ledger);
     hosts = known != nullptr ? known->hosts() : 0;
     if (latest.hosts() == 0) return {};  // there is none, or an earlier release has written it
     const bool is_same_loss =
         known != nullptr && known->store() == latest.store() && !is_new_loss(cluster.ledger);
     // A host that was off may bring an older mark.
-    if (is_same_loss && latest.revision() <= known->revision()) return {};
+    if (is_same_loss && latest.revision() <= known->revision()) latest = *known;
     former.renew(transaction, kLatestMark, latest);
-    if (!is_same_loss || latest.hosts() != hosts) former.renew(transaction, kFormerStore, latest);
+    if (!is_same_loss || latest.hosts() != hosts || has_unknown_host_come(cluster.ledger))
+      former.renew(transaction, kFormerStore, latest);
     hosts = latest.hosts();
     return {};
   });

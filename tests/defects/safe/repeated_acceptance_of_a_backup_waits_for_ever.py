@@ -1,0 +1,77 @@
+"""A host goes off after the backup, and another is added later. The backup is accepted, and all the hosts of
+the lost store are known again. The host that was off returns, and the acceptance is repeated for it, as
+store.md says. Its old mark lacks the added host, so no place is ever called safe again, although every host
+is up. With `control` that host goes off only after the other was added.
+"""
+
+# Breaks: B5, E4
+
+import shutil
+from pathlib import Path
+
+from common import ask, attempt, lab_up
+from harness import scenario, vms, wait_for
+from ops import CONTROL, WITH_TRIGGER, all_live, judge, last_line
+from test_wrong_store import disputing
+
+OFF, ADDED = "r02-h02", "r03-h02"
+
+
+def copy_store(lab, source, target):
+    """The control hosts lose power meanwhile."""
+    for name in CONTROL:
+        lab.command("strike", "power-loss", name)
+    for name in CONTROL:
+        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
+        shutil.rmtree(places[target], ignore_errors=True)
+        shutil.copytree(places[source], places[target])
+    for name in CONTROL:
+        lab.command("undo", "power-loss", name)
+
+
+def await_marks(lab):
+    for host in ask(lab, "host", "list"):
+        if host["live"]:
+            mark = Path(lab.hosts()[host["name"]]["data_dir"], "store-mark")
+            mark.unlink(missing_ok=True)
+            wait_for(mark.exists)
+
+
+def case():
+    with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2, 2))) as lab:
+        live = lambda: sum(host["live"] for host in ask(lab, "host", "list"))
+        lab.command("strike", "kill", ADDED)  # the lab has started it already
+        wait_for(lambda: attempt(lab, "host", "forget", ADDED)[0] == 0)
+        copy_store(lab, "live", "backup")
+        wait_for(lambda: live() == 4)
+        await_marks(lab)
+        if WITH_TRIGGER:
+            lab.command("strike", "power-loss", OFF)
+            wait_for(lambda: live() == 3)
+        lab.command("undo", "kill")
+        wait_for(lambda: ADDED in lab.gangway("host", "list").stdout)
+        wait_for(lambda: live() == (4 if WITH_TRIGGER else 5))
+        await_marks(lab)
+        if not WITH_TRIGGER:
+            lab.command("strike", "power-loss", OFF)
+        copy_store(lab, "backup", "live")
+        wait_for(lambda: len(disputing(lab)) == 4)
+        store = ask(lab, "status")["store_id"]
+        lab.gangway("store", "accept", store)
+        wait_for(lambda: live() == 4 and not disputing(lab))
+        wait_for(lambda: "are known again" in lab.gangway("events").stdout)
+        lab.gangway("drain", "r03")  # it is safe
+
+        lab.command("undo", "power-loss", OFF)
+        wait_for(lambda: disputing(lab) == [OFF])
+        lab.gangway("store", "accept", store)
+        all_live(lab, 5)
+        wait_for(lambda: not disputing(lab))
+        print("dry run:", last_line(lab, "drain", "r01", "--dry-run"))
+        print("doctor:", last_line(lab, "doctor"))
+        print(lab.gangway("status").stdout)
+        status, line = last_line(lab, "drain", "r01")
+        return status != 0, f"with all 5 hosts up, a drain exits with {status}: {line}"
+
+
+judge(case)

@@ -1,10 +1,10 @@
 # A daemon that is killed as it mounts a disk read-only leaves a writable mount
-Cause: disks. State: fixed.
+Cause: disks. State: partly fixed.
 
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `5a8d6a8` first describes it.
 **How it showed.** It was found by reading. With the mount put into that state by hand, the domain moved and kept its disk, but the source still had the disk's file mounted on itself. Until `umount FILE` or a reboot, that host cannot delete or rename the file, or unmount its file system.
 **What caused it.** `guest/libvirt/shield.cc` binds the file and then makes the mount read-only, in two calls. It knows its own mounts only by their being read-only.
 **The fix.** Before it mounts a file, the daemon notes in the instance's directory that the file is no mount point. Whichever daemon lowers the shield then unmounts it, read-only or not. That costs one `statx` and one write for each disk.
 `move_mount` would make it one step, but would also make the mount read-only in QEMU's own namespace, which no test has had.
-The mount still stays if `run_dir` is emptied as well, or if the file was an administrator's mount point before. Nothing then tells it from an administrator's.
-**The test.** `tests/defects/arrival/killed_daemon_leaves_a_mount_on_a_disk.py`
+The writable mount still stays if `run_dir` is emptied as well, or if the file was an administrator's mount point before. Nothing then tells it from an administrator's. One that is already read-only is known by its flags, and removed.
+**The test.** `tests/defects/arrival/killed_daemon_leaves_a_mount_on_a_disk.py`; for what is left, `emptied_run_dir_leaves_a_mount_on_a_disk.py`

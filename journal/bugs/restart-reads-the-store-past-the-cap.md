@@ -13,4 +13,4 @@ Cause: cap. State: partly fixed.
 
 **What is left.** If its own member is down or behind, or the etcd is the operator's own, a control daemon still loads the records from another host at full speed. That is [the same choice](store-catches-up-past-the-cap.md) as for a member that catches up: the store comes before the cap.
 
-**The test.** `tests/defects/cap/restart_reads_the_store_past_the_cap.py`. What is left has no test of its own.
+**The test.** `tests/defects/cap/restart_reads_the_store_past_the_cap.py`. For what is left, `daemon_without_its_member_passes_the_cap.py`: the load took 1.6 times a cap of 9 Mbps with 1,600 guests, and 0.8 times with 800.

@@ -15,7 +15,7 @@ from test_held_copies import root_arrived
 from virt import libvirtd_of
 
 
-def case(lab, fleet):
+def case(lab, fleet, while_down=lambda lab, host: None):
     guest = Guest(lab, fleet, "web")
     libvirtd = libvirtd_of(lab, A)
 
@@ -31,6 +31,7 @@ def case(lab, fleet):
             flags = "remount,bind,rw,suid,dev,exec,symfollow"
             subprocess.run([*enter, "mount", "-n", "-o", flags, guest.disk], check=True)
         processes.kill([qemu])
+    while_down(lab, A)
     lab.command("undo", "kill")
     assert drain.wait(120) == 0
     guest.assert_kept_its_disk()
@@ -42,5 +43,6 @@ def fleet_of(lab, hosts):
     return fleet_with_owners(lab)
 
 
-small.Fleet = fleet_of
-small.run(case)
+if __name__ == "__main__":
+    small.Fleet = fleet_of
+    small.run(case)

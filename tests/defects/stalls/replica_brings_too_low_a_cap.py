@@ -64,4 +64,5 @@ def case():
                 daemon.kill()
 
 
-judge(case)
+if __name__ == "__main__":
+    judge(case)

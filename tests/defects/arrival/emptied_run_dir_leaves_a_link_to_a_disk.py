@@ -1,0 +1,31 @@
+"""The source's daemon is killed in a move's last rounds, an administrator destroys the domain, and
+run_dir is emptied. The next daemon must remove the move's link, which would keep the data of the
+disk once that is deleted. With `control`, run_dir is kept.
+"""
+
+# Open: only run_dir lists the links of a domain that does not run.
+
+import sys
+
+from harness import wait_for
+from last_rounds import Guest
+from small import A, run, soon
+from test_domain_images import drain_held
+from test_held_copies import empty_run_dir
+
+
+def case(lab, fleet):
+    guest = Guest(fleet, "web")
+    links = lambda: [each.name for each in lab.layout.guests.glob(".gangway-*")]
+    with drain_held(lab, "web", "stopping"):
+        assert links()
+        lab.command("strike", "kill", A)
+    guest.domain.destroy()
+    if "control" not in sys.argv:
+        empty_run_dir(lab, A)
+    lab.command("undo", "kill")
+    wait_for(lambda: not fleet.running())
+    return not soon(lambda: not links(), 15), f"beside its disk: {links()}"
+
+
+run(case)

@@ -1,0 +1,15 @@
+"""The source's daemon is killed between the two calls that mount a disk read-only, and its run_dir
+is emptied. Once the domain has left, no mount must be left on the disk.
+With `control`, it is killed after both calls.
+"""
+
+# Open: without the note in run_dir, nothing tells a writable mount from an administrator's.
+
+import functools
+
+import small
+from killed_daemon_leaves_a_mount_on_a_disk import case, fleet_of
+from test_held_copies import empty_run_dir
+
+small.Fleet = fleet_of
+small.run(functools.partial(case, while_down=empty_run_dir))

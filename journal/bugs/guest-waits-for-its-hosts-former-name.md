@@ -4,5 +4,5 @@ Cause: down. State: fixed.
 **Found by.** An independent tester of the fixes to the store and the commands.
 **How it showed.** Two hosts were renamed, and got their names back. After a loss of power the guest waited for the interim name to end its own copy.
 **What caused it.** That name's record listed the guest as unmanaged, and nothing would ever change it.
-**The fix.** A host that registers clears that list in each record of a former name that has its own boot id.
+**The fix.** A restart passes over the list of a silent host that had the very boot with which the guest was lost. For a loss in a later boot, the message says to forget that name.
 **The test.** `tests/defects/deleting/renamed_hosts_delete_their_replicas.py`

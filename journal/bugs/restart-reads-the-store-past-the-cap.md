@@ -7,10 +7,10 @@ Cause: cap. State: partly fixed.
 
 **What caused it.** Its supervisor read every other member's whole database to compare it with its own, at the start and every 10 minutes. And its control daemon loaded all records from whichever member had last answered, which is mostly the leader.
 
-**The fix.** Each supervisor reads only its own member, and tells the others a checksum (`SummariseDatabase`). A control daemon loads the records from its own host's member, and gives that 3 s to start. The fullest second fell to 0.06 times the cap.
+**The fix.** Each supervisor reads only its own member, and tells the others a checksum (`SummariseDatabase`).
 
-**Its cost.** A control daemon whose member is down starts 3 s later, and one whose member hangs needs 2 s more for each load. Supervisors have one more message.
+**Its cost.** Supervisors have one more message.
 
-**What is left.** If its own member is down or behind, or the etcd is the operator's own, a control daemon still loads the records from another host at full speed. That is [the same choice](store-catches-up-past-the-cap.md) as for a member that catches up: the store comes before the cap.
+**What is left.** A control daemon loads the records from any member at full speed. Loading from its own member brought the fullest second down to 0.06 times the cap, but was undone, since it [could leave the daemon with wrong records](damaged-member-leaves-stale-records.md). That is [the same choice](store-catches-up-past-the-cap.md) as for a member that catches up: the store comes before the cap.
 
-**The test.** `tests/defects/cap/restart_reads_the_store_past_the_cap.py`. For what is left, `daemon_without_its_member_passes_the_cap.py`: the load took 1.6 times a cap of 9 Mbps with 1,600 guests, and 0.8 times with 800.
+**The test.** `tests/defects/cap/restart_reads_the_store_past_the_cap.py` and `daemon_without_its_member_passes_the_cap.py`: the load took 1.6 times a cap of 9 Mbps with 1,600 guests, and 0.8 times with 800.

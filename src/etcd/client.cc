@@ -23,7 +23,6 @@ constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr Duration kSlowForPage = 2s;
 constexpr Duration kPageTimeout = 20s;
-constexpr Duration kOwnMemberStarts = 3s;
 
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
 constexpr std::string_view kFirstKey = "AA==";
@@ -194,21 +193,12 @@ Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
   }
 }
 
-Task<> await_start(Gateway& member, Time deadline) {
-  const std::string request = Json{{"key", encode(kNoKey)}}.dump();
-  for (; now() < deadline; co_await sleep(50ms)) {
-    Json reply;
-    if (!co_await try_await(member.call(kRangePath, request, deadline), reply)) break;
-  }
-}
-
 }  // namespace
 
 Client::Client(net::Credentials& credentials, const Members& members)
     : watched_(position_of(credentials.identity().name, members)),
       hedge_(members.size(), watched_) {
   for (const auto& [name, address] : members) {
-    if (name == credentials.identity().name) own_ = members_.size();
     members_.push_back(std::make_unique<Gateway>(credentials, name, address));
   }
 }
@@ -255,17 +245,9 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
 }
 
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
-  if (own_ && !std::exchange(has_awaited_own_, true))
-    co_await await_start(*members_[*own_], now() + kOwnMemberStarts);
   const Revision revision = (co_await transact({})).revision;
-  const auto own = [this](std::string request) {
-    return members_[*own_]->call(kRangePath, request, now() + kSlowForPage);
-  };
   const auto any = [this](std::string request) { return call(kRangePath, request, kPageTimeout); };
-  std::vector<Entry> entries;
-  bool is_read = false;
-  if (own_) is_read = !co_await try_await(read_small_entries(own, revision), entries);
-  if (!is_read) entries = co_await read_small_entries(any, revision);
+  std::vector<Entry> entries = co_await read_small_entries(any, revision);
   if (damage_in(entries) > 0) {
     entries = co_await least_damaged<std::vector<Entry>>(members_, [&](Gateway& member) {
       return read_small_entries(pages_from(member), revision);

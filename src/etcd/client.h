@@ -66,8 +66,6 @@ class Client {
   // which are read one at a time, by a transaction that expects them to be absent.
   //
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
-  // It asks this host's member first, so that the store need not cross a rack's uplink. The first
-  // call gives that member a few seconds to start.
   Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
 
   // All that one member has at a revision, large values included. Sound members agree on it.
@@ -113,8 +111,6 @@ class Client {
   Task<> find_leader();
 
   std::vector<std::unique_ptr<Gateway>> members_;
-  std::optional<size_t> own_;  // the member that bears the certificate's name
-  bool has_awaited_own_ = false;
   size_t watched_;
   Hedge hedge_;
   MemberHealth leader_;  // as last found

@@ -71,8 +71,15 @@ std::string awaited_after_new_store(const ClusterView& cluster, Fencing& fencing
     const bool may_be_left_out = unmanaged.size() >= ledger::kMaxUnmanagedNames && !is_insisted &&
                                  !guest.definition().has_libvirt();
     if (!(is_named || may_be_left_out) || fencing.is_known_off(host)) continue;
-    const std::string awaited = fmt::format("{} to end {}; see `gangway status`", host,
-                                            is_named ? "its own copy" : "its unmanaged guests");
+    // That was the guest's own host under another name, in the boot with which it was lost.
+    if (host != guest.owner() && stored.record.boot_id() == guest.boot_id() &&
+        cluster.racks.unreachable(host) && !fencing.evidence(guest).empty()) {
+      continue;
+    }
+    const std::string awaited =
+        fmt::format("{} to end {}; see `gangway status`{}", host,
+                    is_named ? "its own copy" : "its unmanaged guests",
+                    cluster.racks.live(host) ? "" : ", or forget that host if it no longer exists");
     return is_named ? awaited : or_insist(awaited, guest);
   }
   for (const auto& [host, dispute] : cluster.ledger.disputes.all()) {

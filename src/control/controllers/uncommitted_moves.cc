@@ -83,9 +83,12 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
     queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
   } else if (failed && cluster_.racks.live(move.source())) {
-    // A host that an accepted backup lacks may run the guest too.
+    // If this move is an accepted backup's, a host which that lacks may run the guest by now.
+    const bool is_from_backup =
+        guest->restart().has_from_backup() ||
+        fencing_.power_of(guest->owner(), guest->boot_id()).has_from_backup();
     if (!awaited_after_new_store(cluster_, fencing_, *guest).empty() ||
-        !why_former_hosts_are_awaited(cluster_.records).empty())
+        (is_from_backup && !why_former_hosts_are_awaited(cluster_.records).empty()))
       return kPollInterval;
     queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
                  Event{.kind = std::string(kRestored),

@@ -242,7 +242,6 @@ Task<> Client::send_stats(proto::ReportMoveStats stats) {
 Task<> Client::register_host(proto::HostRecord host) {
   proto::RegisterHost request;
   *request.mutable_host() = host;
-  request.mutable_former_names()->Add(former_names.begin(), former_names.end());
   for (;;) {
     const auto reply = co_await call<proto::Registration>(request, kSlowOtherwise);
     if (reply.host().SerializeAsString() == host.SerializeAsString()) co_return;

@@ -4,6 +4,7 @@ neither daemon need read the whole store from the other members.
 With `control` nothing restarts.
 """
 
+# Open: the control daemon loads the records from any member.
 # Breaks: A10
 # Slow: it starts and drains 800 guests.
 

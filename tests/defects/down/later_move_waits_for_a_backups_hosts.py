@@ -1,0 +1,69 @@
+"""A backup of the store is accepted. It has one host more than the lost store: a retired one, which had been
+forgotten since. LATER a drain begins, and its destination loses power before the commit. The guest must go on from its
+paused instance, since that move is newer than the backup. With `control` the retired host is forgotten again first.
+"""
+
+# Breaks: A4, A6, C8
+
+import shutil
+from pathlib import Path
+
+from common import ask, attempt, lab_up
+from harness import scenario, vms, wait_for
+from ops import CONTROL, WITH_TRIGGER, judge, last_line, within
+from test_commit import GUEST, resumed_in_a_drain
+from test_wrong_store import disputing
+
+RETIRED = "r01-h02"
+
+
+def copy_store(lab, source, target):
+    """The control hosts lose power meanwhile."""
+    for name in CONTROL:
+        lab.command("strike", "power-loss", name)
+    for name in CONTROL:
+        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
+        shutil.rmtree(places[target], ignore_errors=True)
+        shutil.copytree(places[source], places[target])
+    for name in CONTROL:
+        lab.command("undo", "power-loss", name)
+
+
+def case():
+    with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2))) as lab:
+        live = lambda: [host["name"] for host in ask(lab, "host", "list") if host["live"]]
+        assert lab.vms()[GUEST]["host"] != RETIRED
+        copy_store(lab, "live", "backup")
+        wait_for(lambda: len(live()) == 4)
+        lab.command("strike", "power-loss", RETIRED)
+        wait_for(lambda: attempt(lab, "host", "forget", RETIRED)[0] == 0)
+        for host in 2 * live():
+            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
+            mark.unlink(missing_ok=True)
+            wait_for(mark.exists)
+        copy_store(lab, "backup", "live")
+        wait_for(lambda: len(disputing(lab)) == 3)
+        lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+        wait_for(lambda: len(live()) == 3 and not disputing(lab))
+        lab.gangway("host", "confirm-off", RETIRED)
+        if not WITH_TRIGGER:
+            wait_for(lambda: attempt(lab, "host", "forget", RETIRED)[0] == 0)
+            wait_for(lambda: "are known again" in lab.gangway("events").stdout)
+        with resumed_in_a_drain(lab) as drain:
+            destination = lab.log(GUEST)[-1]["host"]
+            lab.command("strike", "power-loss", destination)
+        lines = len(lab.log(GUEST))
+        lab.command("undo", "power-loss", destination)
+        runs = lambda: any(line["event"] == "resume" for line in lab.log(GUEST)[lines:])
+        if within(45, runs):
+            return False, "the guest runs again"
+        print(lab.vms()[GUEST])
+        print(lab.gangway("status").stdout, lab.gangway("drains", "list").stdout)
+        print("vm reboot:", last_line(lab, "vm", "reboot", GUEST, timeout=10))
+        return (
+            True,
+            f"45 s after its destination's reboot the guest is still frozen; vm list says {lab.vms()[GUEST]['state']}",
+        )
+
+
+judge(case)

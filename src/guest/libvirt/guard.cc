@@ -37,13 +37,15 @@ prepare)
     [ -e "$note" ] && [ -e "$permit" ] && touch "$permit.starting"
 {2} ;;
 started)
-    rm -f "$permit.starting" "$permit.migrated" "$spare" "$last"
+    rm -f "$permit.starting" "$permit.migrated" "$spare" "$last" '{3}'/"$uuid.left"
     {{ [ -e "$permit.arrival" ] && [ ! -e "$permit.ended" ]; }} ||
         {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
     [ -e "$permit.arrival" ] && touch "$permit.ended" &&
         grep -qs "^  <job .* phase='confirm3'" "$status" && touch "$permit.migrated"
+    [ -e '{3}'/"$uuid.finish" ] && [ ! -e "$spare" ] &&
+        grep -qs "^  <job .* phase='confirm3'" "$status" && touch '{3}'/"$uuid.left"
     [ -e "$permit.finishing" ] && [ ! -e "$last" ] && mkdir -p -m 700 '{3}' &&
         printf '%s\n' "$xml" >"$last.new" && mv "$last.new" "$last"
     if [ -e "$permit.finishing" ]; then

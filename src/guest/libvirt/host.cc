@@ -154,7 +154,9 @@ class Host final : public DomainHost {
   bool is_migration_ending(const proto::LibvirtDomain& domain) override {
     pugi::xml_document status;
     status.load_file(fmt::format("/run/libvirt/qemu/{}.xml", domain.name()).c_str());
-    return !!status.select_node("domstatus/job[@phase='confirm3']");
+    // The hook makes that file for an arrival, since run_dir may be emptied.
+    return status.select_node("domstatus/job[@phase='confirm3']") ||
+           exists(Path(kBesideLibvirt) / (domain.uuid() + ".left"));
   }
 
   bool awaits_migration(const proto::LibvirtDomain& domain) override {

@@ -217,7 +217,7 @@ def lost_every_replica(s, guest, by):
         # A list that is short of a replica shows a rebuild that had not been done, which is no excuse.
         copies = max((len(vm["image_hosts"]) for vm in listed), default=0)
         whole = [vm["image_hosts"] for vm in listed if len(vm["image_hosts"]) == copies]
-        if copies and set(whole[-1]) <= struck:
+        if copies and {*whole[-1], *listed[-1]["image_hosts"]} <= struck:
             return True
     return False
 

@@ -49,7 +49,7 @@ def case():
         if not WITH_TRIGGER:
             wait_for(lambda: attempt(lab, "host", "forget", RETIRED)[0] == 0)
             wait_for(lambda: "are known again" in lab.gangway("events").stdout)
-        with resumed_in_a_drain(lab) as drain:
+        with resumed_in_a_drain(lab):
             destination = lab.log(GUEST)[-1]["host"]
             lab.command("strike", "power-loss", destination)
         lines = len(lab.log(GUEST))

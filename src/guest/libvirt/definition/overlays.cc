@@ -149,10 +149,11 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
   constexpr size_t kMaxDomains = 16384;
   constexpr int kMaxListed = 64;
-  constexpr size_t kMaxOverlays = 16;
+  constexpr size_t kMaxOverlays = 8;
   struct Known {
     std::set<Path> written, backing;
-    std::deque<std::string> words;  // of the last overlays that it has committed, as it left them
+    // By disk: the last overlays that were committed to it, as they were left.
+    std::map<Path, std::deque<std::string>> words;
   };
   static std::mutex mutex;
   static auto& known = *new std::map<std::string, Known>;
@@ -175,16 +176,18 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   // Only a commit leaves an overlay, and each is looked at once. Storage that the domain has left
   // may be switched off, and must not be touched.
   const auto was_backing = [&](const Path& disk) { return before.backing.contains(disk); };
-  if (std::ranges::any_of(after.written, was_backing)) {
+  if (const auto disk = std::ranges::find_if(after.written, was_backing);
+      disk != after.written.end()) {
+    std::deque<std::string>& words = after.words[*disk];
+    while (words.size() >= kMaxOverlays) words.pop_front();
     for (const std::set<Path>* images : {&before.written, &before.backing}) {
       for (const Path& image : *images) {
         if (!after.written.contains(image) && !after.backing.contains(image))
-          after.words.push_back(word_for(image, Idle::kWhileUnchanged));
+          words.push_back(word_for(image, Idle::kWhileUnchanged));
       }
     }
   }
-  while (after.words.size() > kMaxOverlays) after.words.pop_front();
-  for (const std::string& word : after.words) add(word);
+  for (const auto& [disk, words] : after.words) std::ranges::for_each(words, add);
   lock.lock();
   if (known.size() > kMaxDomains) known.clear();
   known[live.child_value("uuid")] = std::move(after);

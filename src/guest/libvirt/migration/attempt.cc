@@ -55,7 +55,13 @@ void Attempt::allow_stop() {
 
 bool Attempt::has_heard_of_a_suspend() {
   const std::lock_guard lock(mutex_);
-  return stops_ && !stopped_early_ && has_only_stopped({.events = stops_->heard()});
+  if (!stops_ || stopped_early_) return false;
+  std::vector<QemuEvents::Event> events;
+  size_t number = 0;
+  for (QemuEvents::Event& event : stops_->heard()) {
+    if (++number > heard_before_it_ran_ || event.name != "STOP") events.push_back(std::move(event));
+  }
+  return has_only_stopped({.events = std::move(events)});
 }
 
 void Attempt::start(const Path& directory, uint64_t memory_bytes,
@@ -94,8 +100,12 @@ Attempt::Seen Attempt::look() {
 }
 
 bool Attempt::check() {
-  const Seen seen = look();
   std::unique_lock lock(mutex_);
+  const size_t heard = stops_ ? stops_->heard().size() : 0;
+  lock.unlock();
+  const Seen seen = look();
+  lock.lock();
+  if (seen.state.state == VIR_DOMAIN_RUNNING) heard_before_it_ran_ = heard;
   if (change_.empty() && is_watched_) change_ = describe_change(seen);
   const std::string change = change_;
   const bool is_sure = !may_stop_ || !saved_run_state_.empty();

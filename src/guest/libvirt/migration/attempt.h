@@ -70,6 +70,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   mutable std::mutex mutex_;  // for the rest
   // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost.
   std::optional<QemuEvents> stops_;
+  size_t heard_before_it_ran_ = 0;  // of those events; the guest has been seen to run since
   std::string change_;
   std::string saved_run_state_;  // as StreamFilter::run_state()
 };

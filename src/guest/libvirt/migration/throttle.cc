@@ -78,7 +78,7 @@ std::optional<Duration> processor_time(const Process& qemu) try {
   for (const pid_t thread : find_processor_threads(qemu)) {
     const auto figures = procfs::read(thread, "schedstat");
     if (!figures) return std::nullopt;
-    used = used.value_or(0s) + 1ns * std::strtoll(figures->c_str(), nullptr, 10);
+    used = std::max<Duration>(used.value_or(0s), 1ns * std::strtoll(figures->c_str(), nullptr, 10));
   }
   return used;
 } catch (const std::runtime_error&) {

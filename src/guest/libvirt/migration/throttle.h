@@ -10,7 +10,7 @@ namespace gangway::guest::libvirt {
 
 // How often the threads of QEMU's virtual processors have woken, in all.
 uint64_t count_processor_turns(const Process& qemu);
-// How long they have run, in all, if the kernel tells.
+// How long the busiest of them has run, if the kernel tells.
 std::optional<Duration> processor_time(const Process& qemu);
 
 // Slows a QEMU guest, by holding the threads of its virtual processors for a share of every 10 ms.

@@ -14,14 +14,16 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
-- **Open:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
-- **Open:** [An arrived domain stays paused if its daemon dies in the pause and `run_dir` is emptied](copy-without-a-latch-stays-paused-without-run-dir.md)
+- **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
+- **Partly fixed:** [The spare copy of a committed move stays for ever if `run_dir` is emptied](committed-spare-stays-without-run-dir.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
+- [A domain is lost if its destination forgets how far it had arrived](unfinished-arrival-is-lost-with-run-dir.md)
 - [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
 - [A domain stays in its quiet stop until the store answers](quiet-stop-outlasts-a-restart-without-the-store.md)
 - [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
+- [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
@@ -34,6 +36,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After its daemon restarts, a source's paused copy can be resumed](sources-paused-copy-can-be-resumed.md)
 - [An aborted destination writes into the disk of the running guest](aborted-destination-writes-to-the-live-disk.md)
 - [An aborted move deletes the TPM of the running guest](aborted-move-deletes-a-shared-tpm.md)
+- [An arrived domain stays paused if its daemon dies in the pause and `run_dir` is emptied](copy-without-a-latch-stays-paused-without-run-dir.md)
 - [An edit of a domain that has only just arrived is replaced](edit-of-an-arriving-domain-is-replaced.md)
 - [The administrator cannot resume a source's copy whose record is lost](copy-without-a-record-cannot-be-resumed.md)
 - [The guest's disks go to root if the source's copy dies and no lock is heeded](owners-change-when-no-lock-is-heeded.md)
@@ -43,19 +46,21 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The source's whole copy is destroyed for a domain that never ran elsewhere](intact-copy-is-destroyed-for-one-that-never-ran.md)
 - [The spare copy of a move takes the disks away from the running guest](spare-copy-takes-the-guests-disks.md)
 - [With default ownership, a drain with no fault hangs the source's libvirtd](owners-lock-hangs-the-sources-libvirt.md)
+- [libvirtd 9.0 crashes if the daemon dies as it opens a latch](libvirtd-crashes-as-a-latch-opens.md)
 
 ## A guest gets another disk (`disks`)
 
-- **Open:** [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
+- **Partly fixed:** [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
+- **Partly fixed:** [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
 - [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
 - [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
-- [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
 - [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
+- [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
@@ -65,14 +70,24 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
-- **Partly fixed:** [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
+- **Partly fixed:** [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
 - **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
+- [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
+- [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
+- [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
+- [A domain that is migrated on just after it has arrived runs twice](arrived-domain-that-is-migrated-on-runs-twice.md)
+- [A domain that leaves after its daemon has died in a hold is started again](stop-after-a-hold-is-not-noted.md)
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
+- [A guest that is stopped in a backup is started beside its copy on a host that the backup lacks](stopped-guest-of-a-backup-is-started-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
+- [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
+- [After a backup is accepted, a guest on a host that was added since runs twice](backup-doubles-a-guest-on-a-host-that-it-lacks.md)
+- [After a backup is accepted, a host that returns boots a domain that was restarted elsewhere](returning-host-vouches-against-a-backup.md)
 - [After a start that has failed, the guard lets anybody start the domain](failed-start-leaves-its-permit.md)
+- [An arrived domain that was migrated out of the cluster is booted again](arrival-that-left-the-cluster-is-booted-again.md)
 - [An older store restarts a running guest on a host with an empty disk](old-store-leaves-probation-early.md)
 - [Domains that were started by hand after a reboot are started again elsewhere](hand-started-domain-is-started-twice.md)
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
@@ -84,15 +99,24 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A domain is booted from the wrong state (`boot`)
 
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
+- [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
+- [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
+- [A definition that follows a snapshot keeps the old image's encryption](followed-disk-keeps-the-old-encryption.md)
+- [A destination that loses power boots a moved domain with blank firmware variables](destination-boots-without-firmware-variables.md)
 - [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
+- [A domain is booted on its former host, with a new TPM](former-host-boots-with-old-state.md)
+- [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
+- [A snapshot of a domain that has just arrived is forgotten at its next boot](snapshot-of-an-arrived-domain-is-forgotten.md)
+- [A snapshot of an arrived domain is forgotten if the domain stops before it is defined](snapshot-of-a-stopped-arrival-is-forgotten.md)
 - [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
 - [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
 - [A transient domain is restarted from a host's old definition](transient-domain-boots-an-old-definition.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
+- [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
@@ -101,24 +125,33 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## Gangway removes what is not its leftover (`deleting`)
 
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
+- [A daemon that returns deletes the firmware variables of a domain that `virsh migrate` has brought](returning-daemon-deletes-a-migrated-domains-variables.md)
+- [A daemon that returns destroys a domain that was restored paused](restored-domain-is-taken-for-an-unfinished-copy.md)
 - [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
 - [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
 - [A renamed host destroys and undefines its running domains](renamed-host-destroys-its-domains.md)
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
+- [Accepting a backup from the middle of a move ends the running guest](backup-from-a-drain-ends-a-running-guest.md)
+- [After a backup is accepted, the documented steps undefine a domain's only definition](backup-undefines-the-only-definition.md)
 - [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
+- [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
 
 ## A move misses what happens to its domain (`meanwhile`)
 
+- **Open:** [A step of a hook that has its own process group outlives the daemon](step-of-a-hook-outlives-the-daemon.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
+- **Partly fixed:** [A destination's next daemon resumes a domain that others have resumed and suspended](suspend-after-finish-is-undone.md)
 - **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
+- [A SCSI disk that is grown during a move has its old size afterwards](resized-disk-keeps-its-old-size.md)
+- [A `before_move` hook outlives its daemon, and acts after the last `after_move`](hook-outlives-its-daemon.md)
 - [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
@@ -147,20 +180,25 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)
 - [One destination's hung disk stops a whole drain](one-hung-disk-stops-a-drain.md)
 - [One flipped bit in `epochs` keeps a guest down](flipped-bit-in-epochs-keeps-a-guest-down.md)
+- [Storage that a domain has left stops its drain if it hangs](storage-that-a-domain-has-left-stops-its-drain.md)
 - [The daemon cannot start on a dead `data_dir`](dead-disk-keeps-the-daemon-down.md)
 
 ## The store is erased or stays down (`store`)
 
-- **Open:** [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
+- **Partly fixed:** [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
+- [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
 - [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
 - [A late request of a member that has lost its turn takes a second voter from the store](late-request-of-a-rejoiner-costs-a-second-voter.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
+- [A member of the store that is slowed under the cap never catches up](paced-member-never-catches-up.md)
 - [A member that was paused while it rejoined votes, and its log is left out after a blackout](late-rejoiner-votes-and-its-log-is-left-out.md)
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
+- [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
 - [Of five members, one that died while it was rejoining blocks the others](dead-rejoiner-blocks-the-others.md)
@@ -170,22 +208,28 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
-- **Open:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
-- **Open:** [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
-- **Partly fixed:** [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
-- **Partly fixed:** [A host asks which files another host has](host-probes-anothers-files.md)
+- **Open:** [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
+- **Partly fixed:** [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
+- **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
+- **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
 - [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
 - [A domain is not restarted once the host that it has left is retired](restart-needs-the-mark-of-a-retired-host.md)
 - [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
+- [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
+- [A host asks which files another host has](host-probes-anothers-files.md)
+- [A host can slow the store by reads](host-slows-the-store-by-reads.md)
 - [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
+- [A hostile host erases another's list of unmanaged guests](host-erases-anothers-unmanaged-guests.md)
 - [A hostile host's domain names any size for its next boot](next-boot-names-any-size.md)
 - [A hostile host's domain uses other domains' disks on storage that only its new host has](domain-uses-storage-that-its-host-lacks.md)
 - [A hostile host's flood pushes a neighbour out of its rack](flood-pushes-a-host-out-of-its-rack.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
+- [A hostile host's transient domain is restarted unchecked by the host that it has come to](hostile-transient-domain-counts-as-the-hosts-own.md)
+- [A hostile source makes a file writable that its domain may only read](followed-disk-makes-a-read-only-file-writable.md)
 - [A planted domain gets a departed domain's firmware variables and TPM](domain-inherits-a-departed-domains-tpm.md)
 - [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
@@ -194,6 +238,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A store that has reached its quota takes no writes until an administrator clears its alarm](full-store-stays-down.md)
 - [Aborts of invented moves fill the store](aborts-of-invented-moves-fill-the-store.md)
 - [An arriving domain takes a renamed neighbour's firmware variables](domain-takes-a-renamed-neighbours-variables.md)
+- [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
 - [Any host holds up the restart of a lost domain, claims its record, or hides a copy of it](any-host-holds-up-or-claims-a-lost-domain.md)
 - [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
 - [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
@@ -206,6 +251,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
+- **Open:** [A host that is off through two losses of the store ends the wait for missing hosts](mark-of-an-earlier-loss-ends-the-wait.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
 - [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
@@ -214,22 +260,30 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
+- [A rack is called safe with a member of the store whose control daemon has never run](member-without-settings-is-in-no-rack.md)
+- [A rack that the store needs is called safe if its hosts are being drained](rack-joins-a-drain-of-its-hosts.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
+- [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
+- [An empty id is taken for the latest drain, which may be safe](empty-id-names-the-latest-drain.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
 - [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
+- [`host forget` lifts the host's cordon](forgotten-host-loses-its-cordon.md)
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
-- **Partly fixed:** [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
+- **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
+- [A domain that is stopped and started at once can be forgotten with its host](restarted-domain-is-lost-between-its-records.md)
 - [A domain that no longer exists is said to be kept](transient-domain-is-said-to-be-kept.md)
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
+- [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
+- [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
+- [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
 - [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
@@ -244,26 +298,37 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
 - [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
 - [After `virsh migrate` a running domain is in no record for seconds](migrated-domain-is-forgotten.md)
+- [After a backup is accepted, a later move that fails leaves its guest frozen](later-move-waits-for-a-backups-hosts.md)
+- [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
+- [Backups of one disk push another's committed overlay off the list](busy-disk-pushes-an-idle-overlay-off-the-list.md)
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
+- [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
+- [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
+- [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
 
 ## A guest stays paused or throttled (`paused`)
 
+- [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
 - [A guest stays throttled while its destination cannot reach the store](throttle-stays-while-the-pause-cannot-be-prepared.md)
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
+- [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
+- [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- **Partly fixed:** [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
+- [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
@@ -276,25 +341,38 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
+- [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
+- [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
+- [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
+- [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
+- [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
+- [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
+- [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
+- [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
+- [Two requests succeed without an answer](success-without-an-answer.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
+- [`certs revoke --superseded` leaves a demoted administrator's certificate valid](superseded-keeps-a-demoted-administrator.md)
+- [`certs revoke --superseded` revokes the current certificate of a name's other role](superseded-revokes-the-other-roles-certificate.md)
 - [`status` counts a guest as running that `vm list` calls unknown](status-counts-a-lost-guest-as-running.md)
 - [`vm create` for a host that is off logs a reboot, and does not say where the guest is](vm-create-accepts-a-host-that-is-off.md)
 - [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
@@ -303,11 +381,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The cap is passed (`cap`)
 
-- **Open:** [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - **Open:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
+- **Partly fixed:** [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
+- **Partly fixed:** [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - **Partly fixed:** [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
 - [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
+- [A long request to the ledger leaves faster than its grant allows](long-request-passes-its-grant.md)
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
@@ -316,8 +396,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Pages cross twice (`resends`)
 
-- **Open:** [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
 - **Partly fixed:** [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
+- **Partly fixed:** [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
@@ -329,5 +409,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - [A scrubber repairs what a test has damaged](a-scrubber-repairs-what-a-test-has-damaged.md)
 - [A test program crashes as it exits](a-test-program-crashes-as-it-exits.md)
+- [A test sets a cue while the background hasher reads it](cue-is-set-while-the-hasher-reads-it.md)
+- [A test's log is freed while another thread writes to it](captured-log-frees-a-sink-in-use.md)
 - [A test's small cluster stands still on a busy machine](a-small-cluster-stands-still-on-a-busy-machine.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)
+- [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
+- [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)
+- [The simulator misses a throttle that outlasts its move](simulator-misses-a-throttle-that-stays.md)

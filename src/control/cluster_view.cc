@@ -27,7 +27,7 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
                                               const proto::GuestDefinition& guest,
                                               Purpose purpose) {
   const auto add = [this, host, purpose, memory = static_cast<int64_t>(guest.memory_bytes()),
-                    group = guest.group()](int sign) {
+                    group = guest.group(), name = guest.name()](int sign) {
     Records::Load& load = reserved_[host];
     GANGWAY_CHECK(sign > 0 || (load.guests > 0 && std::cmp_greater_equal(load.memory, memory)));
     load.memory += sign * memory;
@@ -35,6 +35,9 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
     add_count(load.groups, group, sign);
     if (load.guests == 0) reserved_.erase(host);
     if (purpose == Purpose::kMove) add_count(ordered_in_group_, group, sign);
+    std::multiset<std::string>& hosts = reserved_hosts_[name];
+    sign > 0 ? hosts.insert(host) : hosts.erase(hosts.find(host));
+    if (hosts.empty()) reserved_hosts_.erase(name);
     if (purpose == Purpose::kStart) starts_reserved_ += sign;
   };
   add(+1);

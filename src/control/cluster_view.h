@@ -75,11 +75,15 @@ class ClusterView {
 
   bool may_receive_guest(const std::string& host) const { return reserved_.contains(host); }
   // Until its restart is in the ledger, a guest takes room and its group's place on two hosts.
+  std::multiset<std::string> hosts_reserved_for(const std::string& guest) const {
+    return value_at(reserved_hosts_, guest);
+  }
   bool is_starting_guests() const { return starts_reserved_ > 0; }
 
  private:
   absl::flat_hash_map<std::string, Records::Load> reserved_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
+  absl::flat_hash_map<std::string, std::multiset<std::string>> reserved_hosts_;  // by guest
   int starts_reserved_ = 0;
   struct Disk {
     double free_bytes = 0;

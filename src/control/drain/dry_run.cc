@@ -155,6 +155,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       failed.push_back(refused_move(guest, unmovable[name]));
     } else if (guest.state() != proto::GuestRecord::DELETING) {
       request.waiting.push_back({name});
+      std::multiset<std::string> hosts = cluster.hosts_reserved_for(name);
+      if (guest.has_move()) hosts.insert(guest.move().destination());
+      for (const std::string& host : hosts) {
+        request.taken[host].memory += guest.definition().memory_bytes();
+        request.taken[host].groups.insert(guest.definition().group());
+      }
     }
   }
   Plan plan = co_await make_plan(cluster, survey, std::move(request));

@@ -139,9 +139,11 @@ class Planner {
 
   Candidate room_on(const std::string& host) {
     Candidate room{cluster_.free_memory(host)};
+    const PlanRequest::Taken& own = value_at(request_.taken, host);
+    room.free_memory += own.memory;
     room.free_memory -= std::min(room.free_memory, value_at(request_.others.memory, host));
     for (const auto& group : cluster_.exclusive_groups(host)) {
-      room.groups.push_back(groups_.add(group));
+      if (!own.groups.contains(group)) room.groups.push_back(groups_.add(group));
     }
     return room;
   }

@@ -21,10 +21,15 @@ struct PlanRequest {
     std::string guest, destination;
     double bytes_left = 0;
   };
+  struct Taken {  // by the orders and open moves of waiting guests, which only a dry run has
+    uint64_t memory = 0;
+    Names groups;
+  };
   proto::DrainRecord drain;
   std::vector<Waiting> waiting;
   std::vector<Underway> underway;
   OtherDrains others;
+  std::map<std::string, Taken> taken;  // by host
 };
 
 struct Plan {

@@ -1,0 +1,80 @@
+"""Renamed hosts get their names back, as the log advises, but the guest's host is rebooted for that, or has lost power.
+Its guest must be restarted. With `control` it gets its name back before the reboot.
+"""
+
+
+# Breaks: A7, B4, D4
+
+import tomllib
+from pathlib import Path
+
+from common import ask, lab_up
+from gangway_lab import tables
+from harness import execute, scenario, vms, wait_for
+from ops import B, B2, WITH_TRIGGER, judge, last_line, tail, within
+
+GUEST = "web-0001"
+NEW = ["r02-n01", "r02-n02"]
+
+
+def case():
+    with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)), "--witness") as lab:
+        lab.drain("r01")
+        assert sorted(lab.vms()[GUEST]["image_hosts"]) == [B, B2]
+        export = lambda: last_line(lab, "vm", "export-image", GUEST, lab.folder / "image")
+        assert export()[0] == 0
+        logs = lambda: [
+            len(list(Path(lab.hosts()[h]["data_dir"]).glob("vault/*.log"))) for h in (B, B2)
+        ]
+        originals = {host: lab.layout.host(host).config.read_text() for host in (B, B2)}
+
+        def restart_as(names):
+            lab.command("strike", "kill", B), lab.command("strike", "kill", B2)
+            for host, name in zip((B, B2), names):
+                config, folder = tomllib.loads(originals[host]), lab.layout.certificates
+                if name != host:
+                    execute(
+                        "gangway", "certs", "issue", folder, "--role", "host", "--rack", "r02", name
+                    )
+                    config["name"] = name
+                    config["tls"] |= {
+                        "certificate": f"{folder}/{name}.pem",
+                        "key": f"{folder}/{name}.key",
+                    }
+                lab.layout.host(host).config.write_text(tables.dumps(config))
+            lab.command("undo", "kill")
+            wait_for(
+                lambda: set(names) <= {h["name"] for h in ask(lab, "host", "list") if h["live"]}
+            )
+
+        print("logs in the two vaults:", logs())
+        restart_as(NEW)
+        wait_for(lambda: any(h["unmanaged_guests"] for h in ask(lab, "host", "list")))
+        print("logs after the restart:", logs())
+        owner = lab.vms()[GUEST]["host"]
+        tail(lab.layout.host(owner).log, 1, "that name back")
+        if WITH_TRIGGER:
+            for host in (B, B2):
+                lab.layout.host(host).config.write_text(originals[host])
+            mirror = ({B, B2} - {owner}).pop()
+            lab.command("strike", "kill", mirror), lab.command("undo", "kill")
+        else:
+            restart_as([B, B2])
+        lab.command("strike", "power-loss", owner)
+        lab.command("undo", "power-loss")
+        restored = lambda: any(e["kind"] == "restored" for e in ask(lab, "events"))
+        within(
+            40,
+            lambda: lab.vms()[GUEST]["state"] == "failed"
+            or restored()
+            and lab.vms()[GUEST]["state"] == "running",
+        )
+        vm = lab.vms()[GUEST]
+        print("after a loss of power:", vm["state"], vm["last_error"], vm["note"])
+        return (
+            vm["state"] != "running",
+            f"the guest is {vm['state']}",
+        )
+
+
+judge(case)

@@ -105,6 +105,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A destination that loses power boots a moved domain with blank firmware variables](destination-boots-without-firmware-variables.md)
 - [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
 - [A domain is booted on its former host, with a new TPM](former-host-boots-with-old-state.md)
+- [A domain that was stopped during an outage of the store is booted after a loss of power](old-list-erases-the-note-of-a-stop.md)
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)

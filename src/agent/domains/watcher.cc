@@ -180,8 +180,12 @@ Task<> DomainWatcher::note_stops(const std::set<std::string>& active,
     stopped[uuid] = !active.contains(uuid);  // somebody may have started it again
   }
   if (stopped.empty()) co_return;
-  co_await blocking().run([&] {
-    for (const auto& [uuid, is_stopped] : stopped) notes_.set_stopped(uuid, is_stopped);
+  co_await blocking().run([&, has_hook = is_guarded_] {
+    for (const auto& [uuid, is_stopped] : stopped) {
+      // The list may be from just before the stop. Only the hook proves a later start.
+      if (is_stopped || !has_hook || notes_.unseen().contains(uuid))
+        notes_.set_stopped(uuid, is_stopped);
+    }
   });
 }
 

@@ -14,6 +14,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
+- **Open:** [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
 - **Partly fixed:** [The spare copy of a committed move stays for ever if `run_dir` is emptied](committed-spare-stays-without-run-dir.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
@@ -23,7 +24,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
 - [A domain stays in its quiet stop until the store answers](quiet-stop-outlasts-a-restart-without-the-store.md)
 - [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
-- [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
@@ -159,6 +159,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
+- [A suspend after an earlier stop in the same move is undone if libvirtd restarts](second-stop-is-taken-for-a-repeat.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
@@ -305,6 +306,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
 - [Backups of one disk push another's committed overlay off the list](busy-disk-pushes-an-idle-overlay-off-the-list.md)
+- [Deleted overlays push a kept one off the list of idle overlays](deleted-overlays-crowd-the-list.md)
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)

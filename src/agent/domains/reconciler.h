@@ -61,7 +61,6 @@ class DomainReconciler {
   bool is_redefined(guest::DomainHost& host, const std::string& uuid,
                     const proto::DomainNote& note) const;  // it blocks
   Task<> undefine(std::string guest, std::string uuid);
-  Task<> define_without_autostart(const proto::GuestRecord& record);
   Task<bool> was_migrated(const proto::GuestRecord& record);  // away from here, by others
   Task<bool> was_stopped(const proto::GuestRecord& record);
   Task<Record> give_up(proto::GuestRecord record);

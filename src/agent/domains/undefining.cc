@@ -104,30 +104,6 @@ Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
   }
 }
 
-// For an arrival that others have migrated on. They may have taken no definition along.
-Task<> DomainReconciler::define_without_autostart(const proto::GuestRecord& record) {
-  const std::string& name = record.definition().name();
-  const std::string& uuid = record.definition().libvirt().uuid();
-  if (notes_.arrival(uuid) != record.instance() || !notes_.was_vacant(uuid, record.instance()))
-    co_return;
-  if (notes_.stamp(uuid).instance == record.instance()) co_return;  // it had its definition
-  proto::SavedDomain saved = co_await ledger_.unfenced().saved_domain(name);
-  if (!saved.persistent()) co_return;
-  saved.set_autostart(false);
-  bool is_new = false;
-  const auto error = co_await try_await(libvirt_.run([&](DomainHost& host) {
-    const auto all = host.list();
-    is_new = std::ranges::count(all, uuid, &DomainHost::Listed::uuid) == 0;
-    if (is_new) host.define(uuid, saved);
-  }));
-  // If this host refuses it, the source's copy must do.
-  if (error && error->kind() != Error::kCorrupt) throw Error(*error);
-  if (error || !is_new) co_return;
-  notices_.add(name, "kept",
-               "it was migrated on before it was defined here. Its definition stays here, without "
-               "autostart; define it where it runs, if it is transient there");
-}
-
 Task<> DomainReconciler::undefine(std::string guest, std::string uuid) {
   const Listing undefining(undefining_, guest);
   const std::string kept =

@@ -26,7 +26,8 @@ void receive(virConnectPtr, virDomainPtr, const char* name, long long, unsigned,
   const std::lock_guard lock(inbox.mutex);
   const std::string details = json != nullptr ? json : "";
   const auto repeats = [&](const QemuEvents::Event& old) {
-    return old.name == name && (old.details == details || inbox.events.size() >= kMaxEvents);
+    const bool is_same = old.details == details && old.name != "STOP";  // each stop counts
+    return old.name == name && (is_same || inbox.events.size() >= kMaxEvents);
   };
   if (std::ranges::none_of(inbox.events, repeats)) inbox.events.push_back({name, details});
 }

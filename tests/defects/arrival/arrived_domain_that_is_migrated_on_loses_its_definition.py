@@ -3,6 +3,8 @@ the domain on with `virsh migrate --live`, which neither takes nor removes a def
 returns. Some host must still have the domain's definition.
 With `control`, the daemon dies once the drain has ended."""
 
+# Open: the source undefines the domain, though no other host has defined it.
+
 import sys
 
 import libvirt

@@ -12,6 +12,7 @@ from gangway_lab import tables
 from harness import execute, scenario, vms, wait_for
 from hostile import connect, judge
 from ops import WITH_TRIGGER, last_line
+from peer import message_types
 
 OLD, VICTIM, HOSTILE = "r01-h01", "r01-n01", "r02-h02"
 
@@ -44,7 +45,12 @@ def case():
         own = ledger.call("CheckIn", "Registration")[0].host
         revision = ledger.call("RegisterHost", "Registration", host=own, revision=1)[0].revision
         own.boot_id = boot_id
-        ledger.call("RegisterHost", "Registration", host=own, revision=revision)
+        request = message_types()["RegisterHost"](host=own, revision=revision)
+        if WITH_TRIGGER:  # field 500, in which a host once named its former names here too
+            request.MergeFromString(b"\xa2\x1f" + bytes([len(VICTIM)]) + VICTIM.encode())
+        ledger.send("RegisterHost", request.SerializeToString(), b"", 1000)
+        while ledger.listen()[0].call != 1000:
+            pass
         ledger.call("ListAssignments", "HostAssignments", former_names=[VICTIM] * WITH_TRIGGER)
         status, line = last_line(lab, "drain", VICTIM)
         return status == 0, f"the victim lists {listed()}; its drain exits with {status}: {line}"

@@ -149,11 +149,11 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
   constexpr size_t kMaxDomains = 16384;
   constexpr int kMaxListed = 64;
-  constexpr size_t kMaxOverlays = 8;
+  constexpr size_t kMaxOverlays = 32;
   struct Known {
     std::set<Path> written, backing;
     // By disk: the last overlays that were committed to it, as they were left.
-    std::map<Path, std::deque<std::string>> words;
+    std::map<Path, std::deque<std::pair<Path, std::string>>> words;
   };
   static std::mutex mutex;
   static auto& known = *new std::map<std::string, Known>;
@@ -173,21 +173,26 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   Known after{.written = written_disks(connection, live), .words = before.words};
   for (const auto& file : live.select_nodes("devices/disk//backingStore/source/@file"))
     after.backing.insert(file.attribute().value());
-  // Only a commit leaves an overlay, and each is looked at once. Storage that the domain has left
-  // may be switched off, and must not be touched.
+  // Only a commit leaves an overlay, and only a commit has them looked at. Storage that the domain
+  // has left may be switched off, and must not be touched.
   const auto was_backing = [&](const Path& disk) { return before.backing.contains(disk); };
   if (const auto disk = std::ranges::find_if(after.written, was_backing);
       disk != after.written.end()) {
-    std::deque<std::string>& words = after.words[*disk];
+    auto& words = after.words[*disk];
+    std::erase_if(words, [](const auto& old) {
+      return word_for(old.first, Idle::kWhileUnchanged) != old.second;
+    });
     while (words.size() >= kMaxOverlays) words.pop_front();
     for (const std::set<Path>* images : {&before.written, &before.backing}) {
       for (const Path& image : *images) {
         if (!after.written.contains(image) && !after.backing.contains(image))
-          words.push_back(word_for(image, Idle::kWhileUnchanged));
+          words.emplace_back(image, word_for(image, Idle::kWhileUnchanged));
       }
     }
   }
-  for (const auto& [disk, words] : after.words) std::ranges::for_each(words, add);
+  for (const auto& [disk, words] : after.words) {
+    for (const auto& [image, word] : words) add(word);
+  }
   lock.lock();
   if (known.size() > kMaxDomains) known.clear();
   known[live.child_value("uuid")] = std::move(after);

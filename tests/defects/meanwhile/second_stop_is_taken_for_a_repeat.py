@@ -1,0 +1,43 @@
+"""In the last rounds of a move a tool stops the guest for a moment through QEMU's monitor, and lets it
+run again. Later a user suspends it, and libvirtd dies and is back before the source's daemon has
+looked again. The drain is cancelled. The domain must stay suspended.
+With `control`, there is no earlier stop."""
+
+import sys
+import threading
+
+import libvirt_qemu
+from harness import wait_for
+from last_rounds import Guest, in_last_rounds
+from small import A, patient, run, soon
+from virt import Hosts
+
+
+def case(lab, fleet):
+    patient(lab, fleet)
+    guest = Guest(fleet, "web")
+    with in_last_rounds(lab, guest) as (drain, _):
+        for command in () if "control" in sys.argv else ("stop", "cont"):
+            libvirt_qemu.qemuMonitorCommand(guest.domain, f'{{"execute":"{command}"}}', 0)
+        wait_for(lambda: guest.states()["r01"] == "running")
+        used = guest.domain.vcpus()[0][0][2]
+        wait_for(lambda: guest.domain.vcpus()[0][0][2] > used + 10e6)
+        lab.command("strike", "pause", A)
+        guest.domain.suspend()
+        lab.command("strike", "kill-libvirtd", A)
+        lab.command("undo", "kill-libvirtd")
+        wait_for(lambda: Hosts(lab).copies("web")[A].state == "running")
+        lab.command("undo", "pause", A)
+        cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+        cancelling.start()
+        wait_for(lambda: "cancelling a domain's migration" in fleet.log(A))
+    cancelling.join()
+    drain.wait(120)
+    fleet._connections.pop(A, None)
+    wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
+    soon(lambda: lab.vms()["web"]["state"] == "suspended", 10)
+    states = guest.states()
+    return "running" in states.values(), f"its copies are {states}"
+
+
+run(case)

@@ -309,6 +309,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Deleted overlays push a kept one off the list of idle overlays](deleted-overlays-crowd-the-list.md)
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
+- [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)

@@ -153,7 +153,7 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   struct Known {
     std::set<Path> written, backing;
     // By disk: the last overlays that were committed to it, as they were left.
-    std::map<Path, std::deque<std::pair<Path, std::string>>> words;
+    std::map<Path, std::deque<std::string>> words;
   };
   static std::mutex mutex;
   static auto& known = *new std::map<std::string, Known>;
@@ -173,25 +173,24 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   Known after{.written = written_disks(connection, live), .words = before.words};
   for (const auto& file : live.select_nodes("devices/disk//backingStore/source/@file"))
     after.backing.insert(file.attribute().value());
-  // Only a commit leaves an overlay, and only a commit has them looked at. Storage that the domain
+  // Only a commit leaves an overlay, and each is looked at once. Storage that the domain
   // has left may be switched off, and must not be touched.
   const auto was_backing = [&](const Path& disk) { return before.backing.contains(disk); };
   if (const auto disk = std::ranges::find_if(after.written, was_backing);
       disk != after.written.end()) {
     auto& words = after.words[*disk];
-    std::erase_if(words, [](const auto& old) {
-      return word_for(old.first, Idle::kWhileUnchanged) != old.second;
-    });
     while (words.size() >= kMaxOverlays) words.pop_front();
     for (const std::set<Path>* images : {&before.written, &before.backing}) {
       for (const Path& image : *images) {
         if (!after.written.contains(image) && !after.backing.contains(image))
-          words.emplace_back(image, word_for(image, Idle::kWhileUnchanged));
+          words.push_back(word_for(image, Idle::kWhileUnchanged));
       }
     }
   }
-  for (const auto& [disk, words] : after.words) {
-    for (const auto& [image, word] : words) add(word);
+  for (size_t age = 0; age < kMaxOverlays; ++age) {  // the list may be too short for the oldest
+    for (const auto& [disk, words] : after.words) {
+      if (age < words.size()) add(words.rbegin()[static_cast<ptrdiff_t>(age)]);
+    }
   }
   lock.lock();
   if (known.size() > kMaxDomains) known.clear();

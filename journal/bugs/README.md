@@ -416,6 +416,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A test sets a cue while the background hasher reads it](cue-is-set-while-the-hasher-reads-it.md)
 - [A test's log is freed while another thread writes to it](captured-log-frees-a-sink-in-use.md)
 - [A test's small cluster stands still on a busy machine](a-small-cluster-stands-still-on-a-busy-machine.md)
+- [A test's supervisor starts before its run directory exists](a-supervisor-starts-before-its-run-directory-exists.md)
 - [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)

@@ -256,7 +256,6 @@ Task<> name_store(StoreCluster& cluster, uint64_t id) {
 // the supervisor's own files, and those are what is put back here.
 TEST(Supervisor, DoesNotVoteWithADiskThatWasRolledBackWithinOneBoot) {
   StoreCluster cluster(3);
-  create_directory(Path(cluster.disk(0).string() + ".run"));
   const auto take_snapshot = [&] {
     std::map<Path, std::string> files;
     for (const char* name : {"history", "seal"}) {
@@ -267,6 +266,12 @@ TEST(Supervisor, DoesNotVoteWithADiskThatWasRolledBackWithinOneBoot) {
   };
   run([&]() -> Task<> {
     co_await name_store(cluster, 1);
+    // A supervisor looks for its run directory only as it starts.
+    cluster.kill(0);
+    cluster.wait_until_disk_is_unused(0);
+    create_directory(Path(cluster.disk(0).string() + ".run"));
+    cluster.start(0);
+    co_await cluster.healthy(3);
     for (const bool is_taken_while_it_runs : {true, false}) {
       const std::string identity = co_await identity_of(cluster, 0);
       while (!exists(cluster.disk(0) / "store/etcd/history")) co_await sleep(20ms);

@@ -98,6 +98,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A domain is booted from the wrong state (`boot`)
 
+- **Open:** [A snapshot on top of a reused, idle overlay is missed](snapshot-above-an-idle-overlay-is-missed.md)
+- **Open:** [A snapshot that takes a scratch file's name and inode is passed over](snapshot-in-a-scratch-files-place-is-passed-over.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)

@@ -413,7 +413,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A test fails by chance (`chance`)
 
+- **Open:** [A test's count of restores fails by chance](a-count-of-restores-fails-by-chance.md)
 - [A scrubber repairs what a test has damaged](a-scrubber-repairs-what-a-test-has-damaged.md)
+- [A test asks libvirt about a job that is still incoming](a-test-asks-for-an-incoming-job.md)
 - [A test program crashes as it exits](a-test-program-crashes-as-it-exits.md)
 - [A test sets a cue while the background hasher reads it](cue-is-set-while-the-hasher-reads-it.md)
 - [A test's log is freed while another thread writes to it](captured-log-frees-a-sink-in-use.md)

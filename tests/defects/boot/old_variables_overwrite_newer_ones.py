@@ -15,6 +15,13 @@ from virt import incoming_qemus_held
 NEWER = b"written after the move"
 
 
+def has_no_job(domain):
+    try:
+        return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
+    except libvirt.libvirtError:  # it tells nothing of an incoming migration's job
+        return False
+
+
 def case(lab, fleet):
     variables = lab.layout.guests / "vars"
     shutil.copy("/usr/share/OVMF/OVMF_VARS.fd", variables)
@@ -38,7 +45,7 @@ def case(lab, fleet):
     before.read_bytes()
     finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
     wait_for(lambda: fleet.domain(host, "uefi").state() == finished)
-    wait_for(lambda: fleet.domain(host, "uefi").jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+    wait_for(lambda: has_no_job(fleet.domain(host, "uefi")))
     lab.command("strike", "kill", host)
     after.unlink()
     fleet.domain(host, "uefi").resume()

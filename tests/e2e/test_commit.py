@@ -65,10 +65,12 @@ def test_a_pause_does_not_wait_for_a_slow_disk(lab):
 @pytest.mark.parametrize("store", [(), STORE], ids=["store stays", "store too"])
 def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
     lab.up(scenario(vms(count=1), hosts=(2, 2, 2)))
+    saved_by_the_mirror = 0
     for chosen in itertools.product((False, True), repeat=3):
         rack = lab.vms()[GUEST]["rack"]
         with resumed_in_a_drain(lab, rack) as drain:
             source, destination = (line["host"] for line in lab.log(GUEST)[-2:])
+            resumed = len(lab.log(GUEST)) - 1
             ends = source, destination, mirror_of(destination)
             hosts = [*store, *itertools.compress(ends, chosen)]
             # The destination is the last, or its guest could be restored on a host about to fail.
@@ -78,6 +80,15 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
             lab.command("undo", "power-loss", host)
         assert drain.wait(300) == 0
         wait_for(lambda: lab.vms()[GUEST]["state"] == "running")
+        if destination in hosts and source not in hosts:
+            wait_for(lambda: len(lab.log(GUEST)) > resumed + 1)
+            first, again = lab.log(GUEST)[resumed : resumed + 2]
+            assert (again["event"], again["sha256"]) == ("resume", first["sha256"])
+            # A new coordinator may see an unreachable destination before it learns of the loss. It
+            # then has the image of that same pause saved from the mirror, and the move commits.
+            moves = json.loads(lab.gangway("drains", "report", "--json").stdout)["moves"]
+            handed_over = [move for move in moves if move.get("handed_over_unix_ms")]
+            saved_by_the_mirror += bool(store) and len(handed_over) == 1
         lab.gangway("uncordon", rack)
     assert lab.audit()["moves"]["rebooted"] == 0
     events = [line["event"] for line in lab.log(GUEST)]
@@ -87,7 +98,8 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
     events = json.loads(lab.gangway("events", "--limit", 1000, "--json").stdout)
     restores = [event["text"] for event in events if event["kind"] == "restored"]
     from_images = [text for text in restores if "paused instance" not in text]
-    assert len(from_images) >= 2 and 2 <= len(restores) - len(from_images) <= 4
+    assert len(from_images) >= 2 + saved_by_the_mirror
+    assert 2 - saved_by_the_mirror <= len(restores) - len(from_images) <= 4 - saved_by_the_mirror
 
 
 @pytest.mark.long

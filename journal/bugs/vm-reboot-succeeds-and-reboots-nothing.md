@@ -5,4 +5,4 @@ Cause: answers. State: fixed.
 **How it showed.** A guest had been restarted after a loss of power a day before. `gangway vm reboot` reported success for it.
 **What caused it.** The request was taken for a repetition if the latest event of the guest was a reboot, however old.
 **The fix.** That event must be less than 10 minutes old.
-**The test.** `tests/integration/control/answers_test.cc`, `ARebootOfLongAgoIsNotTakenForTheOneThatIsAskedFor`
+**The test.** `tests/integration/control/answers_test.cc`, `OnlyTheCallersRecentRebootIsTakenForTheOneThatIsAskedFor`

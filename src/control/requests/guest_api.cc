@@ -159,12 +159,13 @@ bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& label
 constexpr Duration kRepeatedWithin = 10min;  // no client repeats a request for longer
 
 // Whether a request to reboot a running guest may be the repetition of one that has taken effect.
-bool was_just_rebooted(const Records& records, const std::string& guest) {
+bool was_just_rebooted(const Records& records, const std::string& guest, const std::string& actor) {
   if (records.ledger.guests.find(guest)->starting() == State::BOOTING) return true;
   for (const auto& [name, event] : records.events.all() | std::views::reverse) {
-    if (event.record.subject() != guest) continue;
+    if (event.record.subject() != guest || event.record.actor() != actor) continue;
     const Duration age = (unix_ms() - event.record.unix_ms()) * 1ms;
-    return event.record.kind() == kRebooted && age < kRepeatedWithin;
+    const std::string& kind = event.record.kind();
+    if (kind == kRebooted || kind == "reboot") return age < kRepeatedWithin;
   }
   return false;
 }
@@ -310,7 +311,7 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
   for (const auto& name : names) {
     const auto state = existing(ledger_, name).state();
     if (state == State::FAILED || state == State::STOPPED || state == State::BOOTING) continue;
-    if (state == State::RUNNING && was_just_rebooted(records_, name)) continue;
+    if (state == State::RUNNING && was_just_rebooted(records_, name, actor)) continue;
     throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted, or a stopped one",
                 name, state_name(state));
   }

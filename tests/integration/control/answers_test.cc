@@ -84,7 +84,7 @@ TEST_F(AnswersTest, TheLatestDrainIsNotFoundByTheClock) {
   });
 }
 
-TEST_F(AnswersTest, ARebootOfLongAgoIsNotTakenForTheOneThatIsAskedFor) {
+TEST_F(AnswersTest, OnlyTheCallersRecentRebootIsTakenForTheOneThatIsAskedFor) {
   test([&]() -> Task<> {
     racks_->set_away("r1-h02", true);
     api::ConfirmOff off;
@@ -99,10 +99,15 @@ TEST_F(AnswersTest, ARebootOfLongAgoIsNotTakenForTheOneThatIsAskedFor) {
     const auto& log = coordinator().records().events;
     std::vector<std::string> keys;
     for (const auto& [key, event] : log.all()) keys.push_back(key);
-    for (const std::string& key : keys)
-      co_await rewrite(log, key, [](auto& event) { event.set_unix_ms(unix_ms() - 24h / 1ms); });
     api::VmNames names;
     names.add_names(name);
+    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
+
+    for (const std::string& key : keys)
+      co_await rewrite(log, key, [](auto& event) { event.set_actor("ada"); });
+    co_await guest_api().reboot_vms(names, "ada");
+    for (const std::string& key : keys)
+      co_await rewrite(log, key, [](auto& event) { event.set_unix_ms(unix_ms() - 24h / 1ms); });
     EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
   });
 }

@@ -57,6 +57,7 @@ class Cluster:
         self.recovering = False  # from a fault, so a host may not answer yet
         self.may_be_listed = set()  # names of guests that Gangway may still have
         self.only_domain = None  # the one that the next use of virsh must pick
+        self.reboots = {}  # when `vm reboot` was last used on each guest
 
     def start(self):
         self.lab.up(tomllib.loads(SCENARIO.read_text()))

@@ -3,6 +3,7 @@ and tells the model what it must have changed."""
 
 import hashlib
 import json
+import math
 import operator
 import subprocess
 import time
@@ -229,10 +230,10 @@ def ask_the_impossible(cluster):
         (2, "rack set-cap", host, "1Gbps"),
     ]
     for guest in cluster.random.sample(model.listed(), min(1, len(model.listed()))):
-        cases += [
-            (1, "vm reboot", guest.name),
-            (2, "image prune", guest.name, "nobody"),
-        ]
+        # The repetition of a reboot succeeds for ten minutes, since its reply may have been lost.
+        is_repetition = time.monotonic() < cluster.reboots.get(guest.name, -math.inf) + 660
+        cases += [(1, "vm reboot", guest.name)] * (not is_repetition)
+        cases += [(2, "image prune", guest.name, "nobody")]
         cases += [(2, "vm delete", guest.name, "nobody")] * (not guest.is_domain)
         cases += [(2, "vm label", "nobody", guest.name, "--group", "x")] * guest.is_domain
     for status, verb, *arguments in cluster.random.sample(cases, 3):

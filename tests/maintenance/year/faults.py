@@ -154,6 +154,7 @@ def lose_a_guest_and_its_image(cluster):
     cluster.logs.read(guest.name)
     model.restarts_in_vain += [("restored", guest.name)] * len(hosts)
     cluster.gangway("vm reboot", guest.name)
+    cluster.reboots[guest.name] = time.monotonic()
     model.guests[guest.name] = guest
     _expect_restart(cluster, guest)
 

@@ -6,11 +6,10 @@ with `--dedup off`, `paused` joins a paused one. With `control` the whole rack i
 
 # Breaks: E10
 
-import json
 import sys
 import time
 
-from common import attempt, lab_up
+from common import attempt, json_in, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge
 from steps import STILL
@@ -45,7 +44,7 @@ def case():
         status, _ = attempt(lab, *command, timeout=75)
         took = time.monotonic() - began
         return status in (0, None) and took > 1.5 * DEADLINE, (
-            f"the dry run promises {json.loads(text)['seconds']:.0f} s for a deadline of {DEADLINE} s; "
+            f"the dry run promises {json_in(text)['seconds']:.0f} s for a deadline of {DEADLINE} s; "
             f"the command ends with {status} after {took:.0f} s"
         )
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, last_line
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 ADDED = "r03-h02"
@@ -28,14 +29,6 @@ def copy_store(lab, source, target):
         lab.command("undo", "power-loss", name)
 
 
-def await_marks(lab):
-    for host in ask(lab, "host", "list"):
-        if host["live"]:
-            mark = Path(lab.hosts()[host["name"]]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)
-
-
 def case():
     with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2, 2))) as lab:
         live = lambda: sum(host["live"] for host in ask(lab, "host", "list"))
@@ -44,7 +37,7 @@ def case():
         copy_store(lab, "live", "backup")
         lab.command("undo", "kill")
         wait_for(lambda: live() == 5)
-        await_marks(lab)
+        await_marks(lab, "r01-h01", "r02-h01", "r02-h02", "r03-h01", ADDED)
         lab.command("strike", "power-loss", ADDED)
         copy_store(lab, "backup", "live")
         wait_for(lambda: len(disputing(lab)) == 4)

@@ -4,9 +4,8 @@ cap, which joining does not apply. With `control` that drain has the same cap.
 
 # Breaks: E10
 
-import json
 
-from common import ask, attempt, lab_up
+from common import ask, attempt, json_in, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge
 from steps import STILL
@@ -22,7 +21,7 @@ def case():
         status, text = attempt(lab, *COMMAND, "--dry-run", "--json")
         if status != 0:
             return False, f"the dry run exits with {status}"
-        plan = json.loads(text)
+        plan = json_in(text)
         cap = ask(lab, *COMMAND, "--detach")["cap_bits_per_second"]
         seconds = 8 * plan["core_bytes"] / cap
         return seconds > 30, (

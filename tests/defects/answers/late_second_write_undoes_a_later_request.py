@@ -7,13 +7,13 @@ write and is acknowledged, and that write arrives. With `control` it never arriv
 
 import base64
 import contextlib
-import json
 import socket
 import ssl
 import subprocess
 import threading
 import tomllib
 
+from common import json_in
 from gangway_lab import tables
 from harness import BIN
 from ops import WITH_TRIGGER, Site, judge, within
@@ -113,7 +113,7 @@ def case():
         assert later.wait(60) == 0 and relay.held
         if WITH_TRIGGER:
             relay.deliver()
-        (rack,) = json.loads(site.gangway("status", "--json")[1])["racks"]
+        (rack,) = json_in(site.gangway("status", "--json")[1])["racks"]
         return not rack["cordoned"], f"after the acknowledged cordon, cordoned: {rack['cordoned']}"
 
 

@@ -7,13 +7,13 @@ It also checks that a result which cannot be printed is an error.
 
 import base64
 import contextlib
-import json
 import socket
 import ssl
 import subprocess
 import threading
 import tomllib
 
+from common import json_in
 from gangway_lab import tables
 from harness import BIN
 from ops import WITH_TRIGGER, Site, judge, within
@@ -105,8 +105,8 @@ def case():
         assert site.gangway("cordon", "edge")[0] == 0
         if WITH_TRIGGER:
             relay.deliver()
-        (rack,) = json.loads(site.gangway("status", "--json")[1])["racks"]
-        (host,) = json.loads(site.gangway("host", "list", "--json")[1])
+        (rack,) = json_in(site.gangway("status", "--json")[1])["racks"]
+        (host,) = json_in(site.gangway("host", "list", "--json")[1])
         with open("/dev/full", "w") as full:
             status = subprocess.run([*command, "vm", "list", "--json"], stdout=full).returncode
         is_cordoned = rack["cordoned"] and host["cordoned"]

@@ -16,8 +16,9 @@ import libvirt
 from common import ask
 from domains import disk
 from harness import wait_for
-from small import A, B, INACTIVE, MIGRATE, image, run, soon
-from test_wrong_store import await_marks, disputing, exchange_store
+from small import A, B, B2, INACTIVE, MIGRATE, image, run, soon
+from storage_lab import await_marks
+from test_wrong_store import disputing, exchange_store
 
 
 def case(lab, fleet):
@@ -45,7 +46,7 @@ def case(lab, fleet):
     if "control" in sys.argv:
         backup()
         lab.gangway("cordon", "r01"), lab.gangway("uncordon", "r01")
-    await_marks(lab)
+    await_marks(lab, A, B, B2)
 
     exchange_store(lab, save_as="real", put_back="backup", also_off=["r01", "r02"])
     fleet._connections.clear()

@@ -18,8 +18,10 @@ NEWER = b"written after the move"
 def has_no_job(domain):
     try:
         return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
-    except libvirt.libvirtError:  # it tells nothing of an incoming migration's job
-        return False
+    except libvirt.libvirtError as error:
+        if error.get_error_code() != libvirt.VIR_ERR_OPERATION_UNSUPPORTED:
+            raise
+        return False  # it tells nothing of an incoming migration's job
 
 
 def case(lab, fleet):

@@ -6,7 +6,7 @@ in a drain, through stalls of the store, and while the rack has no leader.
 import time
 
 from common import ask, attempt, lab_up
-from harness import scenario, vms
+from harness import scenario, vms, wait_for
 from steps import STILL, judge, peaks, show_peaks
 
 CAP = 4e6
@@ -45,7 +45,8 @@ def case():
         measure("drain", lambda: lab.gangway(*drain, "4Mbps"), 8)
         for number in (1, 2):
             measure(f"stall {number}", lambda: strike("pause", "store-quorum"), 8)
-        (leader,) = [rack["leader"] for rack in ask(lab, "rack", "list") if rack["name"] == "r02"]
+        leaders = lambda: {rack["name"]: rack["leader"] for rack in ask(lab, "rack", "list")}
+        leader = wait_for(lambda: leaders()["r02"])
         measure("no leader", lambda: strike("pause", leader), 6)
         assert ask(lab, "drains", "list")[-1]["state"] == "RUNNING"
 

@@ -16,6 +16,7 @@ from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, within
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 GUEST = "web-0001"
@@ -56,10 +57,7 @@ def case():
             save()
         lab.drain("r02", "--to", "r03")
         pid = lab.log(GUEST)[-1]["pid"]
-        for host in ("r01-h01", "r03-h01", "r03-h02"):
-            mark = Path(hosts[host]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)  # so each has seen more than the backup has
+        await_marks(lab, "r01-h01", "r03-h01", "r03-h02")
         lab.command("strike", "power-loss", "r02")
 
         for name in CONTROL:

@@ -11,8 +11,9 @@ from pathlib import Path
 
 from common import ask
 from harness import wait_for
-from small import A, run, soon
-from test_wrong_store import await_marks, disputing, exchange_store
+from small import A, B, B2, run, soon
+from storage_lab import await_marks
+from test_wrong_store import disputing, exchange_store
 
 
 def case(lab, fleet):
@@ -21,7 +22,7 @@ def case(lab, fleet):
     exchange_store(lab, save_as="backup", put_back="backup")
     fleet.drain("r01")
     home = lab.vms()["db"]["host"]
-    await_marks(lab)
+    await_marks(lab, A, B, B2)
     exchange_store(lab, save_as="real", put_back="backup")
     wait_for(lambda: len(disputing(lab)) == 3)
     lab.gangway("store", "accept", ask(lab, "status")["store_id"])

@@ -12,6 +12,7 @@ import libvirt
 from domains import xml
 from harness import wait_for
 from small import A, B, MIGRATE, arriving_qemu, held_at, run, start_drain, with_breakpoints
+from small import await_end_of_abort
 from test_domain_definitions import UEFI, variables_of
 
 ENTRY = "GangwayBootEntry".encode("utf-16-le")
@@ -49,7 +50,7 @@ def case(lab, fleet):
             lab.command("strike", "kill", host)
             lab.gangway("drains", "cancel")
         drain.wait(120)
-        wait_for(lambda: states() == {A: "running"} and domain.jobInfo()[0] == 0)
+        await_end_of_abort(lab, fleet, "uefi")
     domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
     wait_for(lambda: states() == {host: "running"})
     file = variables_of(lab, host, "uefi")

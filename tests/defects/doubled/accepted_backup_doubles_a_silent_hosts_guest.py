@@ -11,6 +11,7 @@ from common import ask, lab_up
 from gangway_lab import processes
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, within
+from storage_lab import await_marks
 from test_wrong_store import disputing, exchange_store
 
 GUEST = "web-0001"
@@ -22,10 +23,7 @@ def case():
         source = lab.vms()[GUEST]["host"]
         (neighbour,) = {"r01-h01", "r01-h02"} - {source}
         lab.drain("r01")
-        for host in (neighbour, "r02-h01", "r02-h02"):
-            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)  # so each has seen more than the backup has
+        await_marks(lab, neighbour, "r02-h01", "r02-h02")
         if WITH_TRIGGER:
             lab.command("strike", "partition", "r02")
         for target in [source, *CONTROL]:

@@ -13,6 +13,7 @@ from pathlib import Path
 from common import ask, attempt
 from harness import wait_for
 from small import A, A2, B, B2, CONTROL, run, soon
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 
@@ -47,10 +48,7 @@ def case(lab, fleet):
     fleet.drain(A, "--to", "r02")
     home = lab.vms()["db"]["host"]
     assert home in (B, B2)
-    for host in (A2, B, B2):
-        mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-        mark.unlink(missing_ok=True)
-        wait_for(mark.exists)  # so each has seen more than the backup has
+    await_marks(lab, A2, B, B2)
     fleet.cut_power(A)
     lab.command("strike", "kill", home)
     copy_store(lab, "backup", "live")

@@ -14,6 +14,7 @@ from common import ask, attempt, lab_up
 from gangway_lab import processes
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, within
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 GUEST = "web-0001"
@@ -30,13 +31,6 @@ def copy_store(lab, source, target):
         shutil.copytree(places[source], places[target])
     for name in CONTROL:
         lab.command("undo", "power-loss", name)
-
-
-def await_marks(lab, *hosts):
-    for host in hosts:
-        mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-        mark.unlink(missing_ok=True)
-        wait_for(mark.exists)
 
 
 def case():

@@ -13,6 +13,7 @@ from pathlib import Path
 from common import ask
 from harness import wait_for
 from small import A, A2, B, B2, CONTROL, run, soon
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 
@@ -38,10 +39,7 @@ def case(lab, fleet):
     fleet.cut_power(A)
     wait_for(lambda: (vm := lab.vms()["db"])["host"] != A and vm["state"] == "running")
     home = lab.vms()["db"]["host"]
-    for host in (A2, B, B2):
-        mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-        mark.unlink(missing_ok=True)
-        wait_for(mark.exists)  # so each has seen more than the backup has
+    await_marks(lab, A2, B, B2)
     if "control" not in sys.argv:
         lab.command("strike", "kill", home)
     copy_store(lab, "backup", "live")

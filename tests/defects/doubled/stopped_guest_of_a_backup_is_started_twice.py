@@ -13,6 +13,7 @@ from common import ask, attempt, lab_up
 from gangway_lab import processes
 from harness import scenario, vms, wait_for
 from ops import B, B2, CONTROL, WITH_TRIGGER, judge, within
+from storage_lab import await_marks
 from test_wrong_store import disputing
 
 GUEST = "web-0001"
@@ -49,10 +50,7 @@ def case():
         lab.command("undo", "kill")
         wait_for(lambda: vm()["state"] == "running" and vm()["host"] in (B, B2))
         wait_for(lambda: sum(host["live"] for host in ask(lab, "host", "list")) == 3)
-        for host in (neighbour, B, B2):
-            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)  # so each has seen more than the backup has
+        await_marks(lab, neighbour, B, B2)
         lab.command("strike", "kill", vm()["host"])
         copy_store(lab, "backup", "live")
         wait_for(lambda: len(disputing(lab)) == 2)

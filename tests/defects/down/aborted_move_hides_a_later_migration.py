@@ -7,11 +7,11 @@ With `control`, there is no such move."""
 import sys
 
 from harness import wait_for
-from small import A, B, B2, run, soon
+from small import A, B, B2, await_end_of_abort, run, soon
 from test_restart_gate import MIGRATE, note_on
 
 
-def abort_a_move(lab):
+def abort_a_move(lab, fleet):
     reached = lab.folder / "reached"
     hooks = [lab.layout.host(host).libvirt / "etc/hooks/qemu.d/refuse" for host in (B, B2)]
     for hook, host in zip(hooks, (B, B2)):
@@ -21,6 +21,7 @@ def abort_a_move(lab):
     wait_for(lambda: list(lab.folder.glob("reached-*")))
     lab.gangway("drains", "cancel")
     drain.wait(120)
+    await_end_of_abort(lab, fleet, "web")
     # The drain does not wait for a destination to tidy up.
     run_dirs = [lab.layout.host(host).run_dir for host in (B, B2)]
     soon(lambda: not any(list(each.glob("permitted-domains/*.arrival")) for each in run_dirs), 120)
@@ -32,7 +33,7 @@ def abort_a_move(lab):
 def case(lab, fleet):
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
-    host = B if "control" in sys.argv else abort_a_move(lab)
+    host = B if "control" in sys.argv else abort_a_move(lab, fleet)
     lab.command("strike", "kill", host)
     domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
     wait_for(lambda: not fleet.running())

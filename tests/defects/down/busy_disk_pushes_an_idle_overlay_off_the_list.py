@@ -7,7 +7,7 @@ With `control`, there are 2 such backups."""
 import sys
 
 import libvirt
-from disk_jobs import disk_xml, sh
+from disk_jobs import disk_xml, publish_label, sh
 from harness import wait_for
 from small import A, run, soon
 
@@ -19,10 +19,7 @@ def case(lab, fleet):
     disks = "".join(disk_xml(shared / disk, "qcow2", target=disk) for disk in ("vda", "vdb"))
     domain = fleet.start(A, "db", devices=disks)
     fleet.wait_until_listed({"db": A})
-
-    def publish(group):
-        lab.gangway("vm", "label", "db", "--group", group)
-        wait_for(lambda: lab.vms()["db"]["group"] == group)
+    publish = lambda group: publish_label(lab, "db", group)
 
     def back_up(disk, other, name):
         domain.snapshotCreateXML(

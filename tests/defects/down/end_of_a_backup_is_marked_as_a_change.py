@@ -5,7 +5,7 @@ With `pull`, a pull backup ends instead. With `control`, the overlay is deleted 
 import sys
 
 import libvirt
-from disk_jobs import disk_xml, overlay_on, pivot, writer_image
+from disk_jobs import disk_xml, overlay_on, pivot, publish_label, writer_image
 from harness import wait_for
 from small import A, INACTIVE, attempt, run, soon
 from test_restart_evidence import confirm_off
@@ -18,10 +18,7 @@ def case(lab, fleet):
     other = lab.layout.guests / "db.other"
     domain = fleet.start(A, "db", devices=disk_xml(base, "qcow2"))
     fleet.wait_until_listed({"db": A})
-
-    def publish(group):
-        lab.gangway("vm", "label", "db", "--group", group)
-        wait_for(lambda: lab.vms()["db"]["group"] == group)
+    publish = lambda group: publish_label(lab, "db", group)
 
     if "pull" in sys.argv:
         domain.backupBegin(

@@ -8,7 +8,7 @@ With `reused`, a snapshot has used that overlay again while the daemon was stall
 import sys
 
 import libvirt
-from disk_jobs import disk_xml, overlay_on, pivot, sh, works, writer_image
+from disk_jobs import disk_xml, overlay_on, pivot, publish_label, sh, works, writer_image
 from harness import wait_for
 from small import A, run, soon
 
@@ -18,11 +18,7 @@ def case(lab, fleet):
     other = lab.layout.guests / "db.other"
     domain = fleet.start(A, "db", devices=disk_xml(base, "qcow2"))
     fleet.wait_until_listed({"db": A})
-
-    def publish(group):
-        """A label goes with the rest of the domain's description."""
-        lab.gangway("vm", "label", "db", "--group", group)
-        wait_for(lambda: lab.vms()["db"]["group"] == group)
+    publish = lambda group: publish_label(lab, "db", group)
 
     if sys.argv[1:]:
         overlay_on(domain, other)

@@ -11,6 +11,7 @@ from pathlib import Path
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, last_line, within
+from storage_lab import await_marks
 from test_commit import GUEST, resumed_in_a_drain
 from test_wrong_store import disputing
 
@@ -37,10 +38,7 @@ def case():
         wait_for(lambda: len(live()) == 4)
         lab.command("strike", "power-loss", RETIRED)
         wait_for(lambda: attempt(lab, "host", "forget", RETIRED)[0] == 0)
-        for host in 2 * live():
-            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)
+        await_marks(lab, "r01-h01", "r02-h01", "r02-h02")
         copy_store(lab, "backup", "live")
         wait_for(lambda: len(disputing(lab)) == 3)
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])

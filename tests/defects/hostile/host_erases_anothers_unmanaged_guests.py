@@ -49,8 +49,10 @@ def case():
         if WITH_TRIGGER:  # field 500, in which a host once named its former names here too
             request.MergeFromString(b"\xa2\x1f" + bytes([len(VICTIM)]) + VICTIM.encode())
         ledger.send("RegisterHost", request.SerializeToString(), b"", 1000)
-        while ledger.listen()[0].call != 1000:
+        while (reply := ledger.listen()[0]).call != 1000:
             pass
+        assert not reply.error_kind, reply.error
+        assert message_types()["Registration"].FromString(reply.body).host.boot_id == boot_id
         ledger.call("ListAssignments", "HostAssignments", former_names=[VICTIM] * WITH_TRIGGER)
         status, line = last_line(lab, "drain", VICTIM)
         return status == 0, f"the victim lists {listed()}; its drain exits with {status}: {line}"

@@ -68,7 +68,7 @@ def main():
 
         threading.Thread(target=stay_joined, daemon=True).start()
         order = orders.get(timeout=120)
-        gang, signed = member.heard["RackView"].gangs[0], (
+        gang, signed = wait_for(lambda: member.heard["RackView"].gangs)[0], (
             "id",
             "gang",
             "destination",

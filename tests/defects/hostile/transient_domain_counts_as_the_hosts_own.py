@@ -5,7 +5,7 @@ must check the files to which the image leads QEMU. With `control`, the image is
 import os
 import sys
 
-from disk_jobs import disk_xml, sh
+from disk_jobs import disk_xml, publish_label, sh
 from domains import xml
 from harness import wait_for
 from small import A, B, B2, drain, image, run, soon, var_lib
@@ -30,8 +30,7 @@ def case(lab, fleet):
     fleet.wait_until_listed({"evil": A})
     status, said = drain(lab, "r01")
     assert status == 0, said
-    lab.gangway("vm", "label", "evil", "--group", "new")  # the victim has then described it
-    wait_for(lambda: lab.vms()["evil"]["group"] == "new")
+    publish_label(lab, "evil", "new")  # the victim has then described it
     if "control" not in sys.argv:
         options = f"data_file={shared / 'scrap'},data_file_raw=on"
         sh("qemu-img", "create", "-f", "qcow2", "-o", options, shared / "new", "8M")

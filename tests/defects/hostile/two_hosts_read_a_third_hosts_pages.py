@@ -11,8 +11,21 @@ import sys
 from common import ask, lab_up
 from harness import scenario, vms, wait_for
 from hostile_source import Source
-from peer import Peer, message_types
+from peer import Peer, Refusal, message_types
 from test_hostile_peers import STILL
+
+
+def fingerprints_at(lab, victim, asker, gang):
+    """None while the two hosts have different views of their rack."""
+    question = {"gang": gang.id, "view": asker.member.heard["RackView"].id, "shards": range(1024)}
+    peer = Peer(lab, asker.name, victim)
+    try:
+        return list(peer.call("ListShards", "ShardContents", **question)[0].resident)
+    except Refusal as refusal:
+        if "another view" not in str(refusal):
+            raise
+    finally:
+        peer.socket.close()
 
 
 def main():
@@ -26,13 +39,7 @@ def main():
         ask(lab, "cordon", inside.name)
         ask(lab, "drain", outside.name, "--to", "r02", "--max-pause", "60s", "--detach")
         with outside.moving(wait_for(outside.next_order)) as destination:
-            view = inside.member.heard["RackView"]
-            question = {"gang": outside.gang.id, "view": view.id, "shards": range(1024)}
-            listed, _ = Peer(lab, inside.name, victim).call(
-                "ListShards", "ShardContents", **question
-            )
-            names = list(listed.resident)
-            assert names
+            names = wait_for(lambda: fingerprints_at(lab, victim, inside, outside.gang))
             inside.member.socket.shutdown(socket.SHUT_RDWR)  # so that it need not serve the index
             is_gone = lambda host: host["name"] == inside.name and not host["live"]
             wait_for(lambda: any(map(is_gone, ask(lab, "host", "list"))))

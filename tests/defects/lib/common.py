@@ -42,6 +42,11 @@ def attempt(lab, *arguments, timeout=300):
     return done.returncode, done.stdout + done.stderr
 
 
+def json_in(said):
+    """Of all that a command printed. After 3 s it also says that it is waiting for a coordinator."""
+    return json.JSONDecoder().raw_decode(said)[0]
+
+
 def attempt_audit(lab):
     done = subprocess.run(
         [BIN / "gangway-lab", "audit", "--dir", lab.layout.root], capture_output=True, text=True

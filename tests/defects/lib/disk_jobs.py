@@ -100,6 +100,14 @@ def pivot(domain):
     domain.blockJobAbort("vda", libvirt.VIR_DOMAIN_BLOCK_JOB_ABORT_PIVOT)
 
 
+def publish_label(lab, name, group):
+    """A label goes with the rest of the domain's description. If publishing it took over 0.1 s, the
+    host has marked the disks, and no other host boots the domain until that mark has gone again."""
+    lab.gangway("vm", "label", name, "--group", group)
+    wait_for(lambda: lab.vms()[name]["group"] == group)
+    wait_for(lambda: not list(lab.layout.guests.glob(".gangway-changed-*")))
+
+
 def reasons(lab):
     said = attempt(lab, "drains", "report", "--json")[1]
     report = json.JSONDecoder().raw_decode(said)[0]

@@ -1,11 +1,9 @@
 """Shared by the scripts."""
 
 import contextlib
-import json
 import os
 import random
 import shutil
-import signal
 import struct
 import subprocess
 import sys
@@ -15,8 +13,8 @@ import tomllib
 import traceback
 from pathlib import Path
 
-from common import attempt
-from gangway_lab import tables
+from common import attempt, json_in
+from gangway_lab import processes, tables
 from harness import BIN, Lab, execute
 
 A, B, B2 = "r01-h01", "r02-h01", "r02-h02"
@@ -78,8 +76,8 @@ def all_live(lab, count=0):
         status, text = attempt(lab, "host", "list", "--json")
         return (
             status == 0
-            and len(json.loads(text)) >= count
-            and all(host["live"] for host in json.loads(text))
+            and len(json_in(text)) >= count
+            and all(host["live"] for host in json_in(text))
         )
 
     assert within(90, live), "not all hosts are live"
@@ -271,7 +269,7 @@ class Site:
     def members(self):
         status, text = self.gangway("status", "--json", timeout="3s")
         return (
-            {member["name"]: member["healthy"] for member in json.loads(text)["store"]}
+            {member["name"]: member["healthy"] for member in json_in(text)["store"]}
             if text.startswith("{")
             else {}
         )
@@ -352,8 +350,7 @@ def clocks_set(lab, names=CONTROL):
         for name in names:
             host = lab.hosts()[name]
             set_clock(name, 0)
-            os.kill(host["pid"], signal.SIGKILL)
-            time.sleep(0.3)
+            processes.kill([host["pid"]])
             command = [
                 "ip",
                 "netns",

@@ -5,6 +5,7 @@ system.
 import contextlib
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -16,7 +17,7 @@ import traceback
 from pathlib import Path
 
 import libvirt
-from common import ask, attempt
+from common import ask, attempt, json_in
 from domains import Fleet
 from gangway_lab import linux, tables
 from gangway_lab.breakpoints import Breakpoints
@@ -112,6 +113,29 @@ def end_of(lab, process, seconds=170):
     return process.wait(seconds), " | ".join(
         (lab.folder / "drain.txt").read_text().strip().splitlines()[-3:]
     )
+
+
+def has_ended_its_moves(lab, source=A):
+    """Whether that daemon has logged the end of each move of the last drain. A cancelled drain does not wait
+    for that, and until then the daemon may begin one more job of libvirt's on the domain."""
+    log = lab.layout.host(source).log.read_text()
+    ended = re.findall(r" (?:aborted:|redirected to|moved to) .* move=(\w+)", log)
+    moves = json_in(attempt(lab, "drains", "report", "--json")[1])["moves"]
+    return all(f"{int(move['id']):016x}" in ended for move in moves)
+
+
+def await_end_of_abort(lab, fleet, name):
+    """Until the domain runs at its source alone, and nothing stands in the way of a `virsh migrate`."""
+    wait_for(lambda: has_ended_its_moves(lab))
+    states = lambda: {host: copy.state for host, copy in fleet.copies(name).items()}
+    wait_for(lambda: states() == {A: "running"})
+    wait_for(lambda: fleet.domain(A, name).jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+
+
+def is_left_suspended(lab, name):
+    """`vm list` alone may tell of the moment before a returning libvirtd resumed it."""
+    is_held = lambda: list(lab.layout.host(A).run_dir.glob("*/hold"))
+    return has_ended_its_moves(lab) and not is_held() and lab.vms()[name]["state"] == "suspended"
 
 
 def with_breakpoints(lab, name):

@@ -10,7 +10,7 @@ import traceback
 from pathlib import Path
 
 import numpy
-from common import ask, attempt
+from common import ask, attempt, json_in
 from gangway_lab import tables
 from gangway_lab.audit import cap as cap_audit
 from harness import wait_for
@@ -54,7 +54,7 @@ def coordinator(lab):
 def all_live(lab, count):
     def live():
         status, text = attempt(lab, "host", "list", "--json")
-        return status == 0 and sum(host["live"] for host in json.loads(text)) == count
+        return status == 0 and sum(host["live"] for host in json_in(text)) == count
 
     wait_for(live, 60)
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from common import PAGE, ask, attempt
 from gangway_lab import processes
 from harness import BIN, wait_for
+from peer import message_types
 
 CONTROL = ["control-1", "control-2", "control-3"]
 
@@ -107,6 +108,26 @@ def etcdctl(lab, name, *arguments, timeout=20):
     return subprocess.run(
         command, capture_output=True, timeout=timeout, env=os.environ | {"ETCDCTL_API": "3"}
     )
+
+
+def await_marks(lab, *hosts):
+    """Until each of those hosts has a mark on its disk that is later than this call. So it disputes a
+    backup from before, even after a loss of power, and knows which hosts the store has now."""
+
+    def revision_at(member):
+        done = etcdctl(lab, member, "get", "/nothing", "--write-out=json")
+        return done.returncode == 0 and json.loads(done.stdout)["header"]["revision"]
+
+    def saved_revision(file):
+        both = file.read_bytes() if file.exists() else b""
+        return message_types()["StoreMark"].FromString(both[: len(both) // 2]).revision
+
+    revision = wait_for(lambda: next(filter(None, map(revision_at, CONTROL)), None))
+    for host in hosts:
+        folder = Path(lab.hosts()[host]["data_dir"])
+        wait_for(lambda: saved_revision(folder / "store-mark") > revision)
+        os.fsync(descriptor := os.open(folder, os.O_RDONLY))
+        os.close(descriptor)
 
 
 def store_leader(lab):

@@ -25,9 +25,10 @@ def case(lab, fleet):
     lab.command("strike", "kill", A)
     lab.command("undo", "kill")
     status = soon(lambda: drain.poll() is not None, 45) and drain.poll()
-    outlived = processes.is_alive(hook)
+    is_alive = lambda: before in processes.arguments(hook)  # another process may get its id
+    outlived = is_alive()
     gate.touch()
-    wait_for(lambda: not processes.is_alive(hook))
+    wait_for(lambda: not is_alive())
     drain.wait(120)
     lines = record.read_text().splitlines()
     return lines[-1].startswith("out"), (

@@ -9,7 +9,7 @@ import threading
 
 from harness import wait_for
 from last_rounds import Guest, in_last_rounds
-from small import A, patient, run, soon
+from small import A, is_left_suspended, patient, run, soon
 from virt import Hosts
 
 
@@ -34,7 +34,7 @@ def case(lab, fleet):
     drain.wait(120)
     fleet._connections.pop(A, None)
     wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
-    soon(lambda: lab.vms()["web"]["state"] == "suspended", 10)
+    soon(lambda: is_left_suspended(lab, "web"), 10)
     states = guest.states()
     return "running" in states.values(), f"its copies are {states}"
 

@@ -8,13 +8,14 @@ import sys
 import time
 
 from common import ask, attempt, lab_up
-from harness import scenario, vms
+from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, frozen, guests_host_on, judge, last_line, within
+from storage_lab import store_leader
 
 
 def case():
     with lab_up(scenario(vms(count=1, memory="1MiB"), hosts=(1, 2))) as lab:
-        leader = next(member["name"] for member in ask(lab, "status")["store"] if member["leader"])
+        leader = wait_for(lambda: store_leader(lab))
         hung = leader if "leader" in sys.argv else next(name for name in CONTROL if name != leader)
         drained = next(name for name in CONTROL if name != hung)
         with guests_host_on(lab, drained) as daemon, contextlib.ExitStack() as stack:

@@ -14,6 +14,13 @@ from storage_lab import drain, main, within
 GUEST = "web-0001"
 
 
+def size_of(log):
+    try:
+        return log.stat().st_size
+    except FileNotFoundError:  # its daemon has just deleted it
+        return 0
+
+
 def case():
     with lab_up(scenario(vms(count=1), hosts=(1, 3))) as lab:
         drain(lab, "r01")
@@ -22,7 +29,7 @@ def case():
         other = next(host for host in vm()["image_hosts"] if host != owner)
         logs = lambda host: list(Path(lab.hosts()[host]["data_dir"], "vault").glob("*.log"))
         on_disk = lambda: [
-            h for h in vm()["image_hosts"] if any(log.stat().st_size > 1e6 for log in logs(h))
+            h for h in vm()["image_hosts"] if any(size_of(log) > 1e6 for log in logs(h))
         ]
         time.sleep(5)  # the garbage has been collected
         assert len(on_disk()) == 2

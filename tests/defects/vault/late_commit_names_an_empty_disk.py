@@ -5,13 +5,12 @@ destination's report arrives.
 With the argument `control`, the drain is not cancelled.
 """
 
-import json
 import subprocess
 import sys
 import time
 from pathlib import Path
 
-from common import ask, attempt, lab_up
+from common import ask, attempt, json_in, lab_up
 from gangway_lab.breakpoints import Breakpoints
 from harness import scenario, vms, wait_for
 from storage_lab import CONTROL, main, start_drain, within
@@ -31,9 +30,8 @@ def case():
         breakpoints.set(GUEST, "resumed", None)
         draining = start_drain(lab, "r01")
         destination = wait_for(lambda: breakpoints.caught_on(GUEST, "resumed"))
-        mirror = next(
-            name for name in hosts if name.startswith("r02") and name != destination and logs(name)
-        )
+        others = [name for name in hosts if name.startswith("r02") and name != destination]
+        mirror = wait_for(lambda: next(filter(logs, others), None))
 
         nft = lambda rules: subprocess.run(
             ["ip", "netns", "exec", hosts[destination]["netns"], "nft", "-f", "-"],
@@ -61,7 +59,7 @@ def case():
             "the move is",
             [
                 move["outcome"]
-                for move in json.loads(attempt(lab, "drains", "report", "--json")[1])["moves"]
+                for move in json_in(attempt(lab, "drains", "report", "--json")[1])["moves"]
             ],
         )
 

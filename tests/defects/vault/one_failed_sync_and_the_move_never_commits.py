@@ -27,7 +27,8 @@ def case():
         destination = wait_for(lambda: breakpoints.caught_on(GUEST, "resumed"))
         hosts = lab.hosts()
         has_log = lambda name: any(Path(hosts[name]["data_dir"], "vault").glob("*.log"))
-        mirror = next(n for n in hosts if n.startswith("r02") and n != destination and has_log(n))
+        others = [name for name in hosts if name.startswith("r02") and name != destination]
+        mirror = wait_for(lambda: next(filter(has_log, others), None))
         victim = destination if "destination" in sys.argv else mirror
 
         pid = pid_with(lab, "gangwayd", str(lab.layout.host(victim).config))

@@ -68,3 +68,17 @@ Three more were defects of the system: [a descriptor](bugs/own-descriptor-taken-
 
 At a load average of 110 to 280, cases of `test_one_fault` failed, since "there is no source". The last nine moves ended within 1.5 s, before the lab had learnt who was moving.
 While it asks that, the lab now keeps one guest from being stopped, so that one move is still open.
+
+## The scripts of `tests/defects`
+
+Only the first of these was seen to fail. The others were found by reading.
+
+| scripts | cause | cure |
+|---|---|---|
+| `virsh migrate` after a cancelled drain | "Another migration job is already running". The source's daemon begins one more job after its quiet stop, before it ends the move. The script saw the 10 to 40 ms between the two jobs | `await_end_of_abort()` waits until that daemon has logged the end of each move |
+| twelve that restore a backup | A mark that appears after its file was removed may be a second old, and is not yet synced when its host loses power. Two scripts took the hosts that were live just then | `await_marks()` waits for a revision, on named hosts, and syncs it |
+| eight that publish a label and then cut the power | A publication of over 0.1 s leaves a mark beside the disks for a moment, which rightly forbids a restart | `publish_label()` waits until it has gone |
+| four that suspend a domain while libvirtd fails | `vm list` may say `suspended` of the moment before libvirtd resumed it | Within the same 10 s they also wait for the end of the move and of its hold |
+| `all_live()`, and five scripts | They parsed stdout and stderr together. After 3 s `gangway` says there that it waits for a coordinator | `json_in()` |
+| `clocks_set()` | It slept for 0.3 s after a kill | It waits for the death |
+| single ones | A process id that another may get; a leader, a mirror's log or a rack's view that is not there for a moment; a file that goes between a list and a `stat` | Each waits for that thing |

@@ -82,3 +82,21 @@ Only the first of these was seen to fail. The others were found by reading.
 | `all_live()`, and five scripts | They parsed stdout and stderr together. After 3 s `gangway` says there that it waits for a coordinator | `json_in()` |
 | `clocks_set()` | It slept for 0.3 s after a kill | It waits for the death |
 | single ones | A process id that another may get; a leader, a mirror's log or a rack's view that is not there for a moment; a file that goes between a list and a `stat` | Each waits for that thing |
+## The end-to-end tests, read for what they wait for
+
+Only the first of these was seen to fail. The others were found by reading the tests beside the daemons' code.
+
+| test | cause | cure |
+|---|---|---|
+| `test_no_rack_is_safe_while_an_accepted_backup_lacks_a_host` | `await_marks()` waited for three hosts of six. Another had no mark yet, and so could not dispute the backup | It waits for every host to save two marks, since the first may be an old one, and syncs their folders |
+| the backup that is restored as documented | It stopped accepting once all hosts were live, although one might dispute later | Every host has a later mark, and it waits for all three disputes |
+| all that restart daemons with other settings | They went on before the daemons were live. A drain could find no destination, and a host that then lost power could still be noted as unattended | `Fleet.restart()` waits until they are ready, live, and no longer noted. A new `Fleet` waits for its hosts too |
+| a probe that had called a live host off | It cut the power before that note had been taken back | It waits for that |
+| a probe that has said "on" | It counted an event that is written after the doubt has left the list | It waits for the event |
+| all that change the power probe | A probe that was run while its file was empty said "on" | The file is renamed into place |
+| polls of a domain's job, and first calls to a new libvirtd | libvirt's error ended the wait | `has_no_job()` and `wait_for_libvirtd()` |
+| nobody can resume the source's copy | It killed the daemon once there was a job, whose holder is started a little later | It waits for the holder |
+| a copy that ended with its daemon | A second attempt could overtake `drains cancel` | Incoming QEMUs are held meanwhile |
+| a change that is marked beside the disks; an empty store | A mark is removed, and a line is logged, a little after the list has changed | They wait for those |
+| a guest for a host that is off | A rack that has lost its leader may have no live host for a moment | It waits until only that host is silent |
+| the observer of a domain | Process ids come round in half a minute, so a killed copy could seem to run again | A process that has ended stays so |

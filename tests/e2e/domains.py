@@ -1,12 +1,15 @@
 """Small domains with no operating system, which a test defines as an administrator would."""
 
+import json
 import os
 import tomllib
+from base64 import b64decode
 
 import libvirt
 from gangway_lab import tables
-from harness import wait_for
-from virt import Hosts, cluster
+from harness import etcdctl, wait_for
+from peer import message_types
+from virt import Hosts, cluster, has_no_job
 
 NOVA = "<metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'/></metadata>"
 TPM = "<tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>"
@@ -34,6 +37,7 @@ class Fleet(Hosts):
         lab.up(document)
         super().__init__(lab)
         self.lab = lab
+        self.wait_until_live()
         for host in self.uris if tpms else ():  # for the certificates of emulated TPMs
             folder = lab.layout.host(host).libvirt / "lib/swtpm-localca"
             folder.mkdir()
@@ -60,8 +64,43 @@ class Fleet(Hosts):
             config = tomllib.loads(file.read_text())
             config.setdefault(table, {}).update(keys)
             file.write_text(tables.dumps(config))
+        self.restart(hosts)
+
+    def restart(self, hosts):
+        """Returns once those hosts' new daemons are at work."""
+        for host in hosts:
             self.lab.command("strike", "kill", host)
+        starts = lambda host: self.log(host).count("ready, with")
+        before = {host: starts(host) for host in hosts if host in self.uris}
         self.lab.command("undo", "kill")
+        wait_for(lambda: all(starts(host) > count for host, count in before.items()))
+        self.wait_until_attended(before)
+
+    def wait_until_live(self, hosts=None):
+        """A host stays listed as live for a while after its rack has lost its leader."""
+
+        def live():
+            status = json.loads(self.lab.gangway("status", "--json").stdout)
+            led = {rack["name"] for rack in status["racks"] if rack["reachable"]}
+            return {
+                each["name"] for each in status["hosts"] if each["live"] and each["rack"] in led
+            }
+
+        wait_for(lambda: live() >= set(self.uris if hosts is None else hosts))
+
+    def wait_until_attended(self, hosts):
+        """The store notes that a host ran without reporting, and takes that back a little after it
+        is live again. If the host lost power in between, its domains would wait for it."""
+
+        def is_noted(host):
+            reply = json.loads(etcdctl(self.lab, "get", f"/gangway/power/{host}", "-w", "json"))
+            parse = message_types()["PowerRecord"].FromString
+            records = [parse(b64decode(each.get("value", ""))) for each in reply.get("kvs", [])]
+            boot = self.lab.layout.host(host).boot_id.read_text().strip()
+            return any(each.unattended and each.boot_id == boot for each in records)
+
+        self.wait_until_live(hosts)
+        wait_for(lambda: not any(map(is_noted, hosts)))
 
     def tpm_certificate(self, host, name):
         """A part of the certificate in that domain's TPM, with the key that no other TPM has."""
@@ -76,7 +115,7 @@ class Fleet(Hosts):
         folder = self.lab.layout.host(host).libvirt_run / "libvirt/gangway"
         with open(folder / f"{domain.UUIDString()}.holder", "r+b", buffering=0) as fifo:
             fifo.write(b"\n")
-        wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+        wait_for(lambda: has_no_job(domain))
 
     def cut_power(self, host, fault="power-loss"):
         self.lab.command("strike", fault, host)

@@ -5,12 +5,11 @@ import json
 import struct
 import tomllib
 
-import libvirt
 from domains import Fleet, disk
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import wait_for
-from virt import qemu_processes
+from virt import has_no_job, qemu_processes
 
 SOURCE = "r01-h01"
 # The instructions that write an order to a port, and the order.
@@ -49,7 +48,7 @@ class Guest:
         wait_for(lambda: self._disk.read_bytes()[512:514] == b"\0\0", 120)
 
     def has_job(self):
-        return self.domain.jobInfo()[0] != libvirt.VIR_DOMAIN_JOB_NONE
+        return not has_no_job(self.domain)
 
     def states(self):
         """By rack."""
@@ -66,8 +65,7 @@ def patient_fleet(lab, hosts=(1, 2)):
     for host in lab.hosts():
         file = lab.layout.host(host).config
         file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"failure_timeout": "30s"}))
-        lab.command("strike", "kill", host)
-    lab.command("undo", "kill")
+    fleet.restart(list(lab.hosts()))
     return fleet
 
 

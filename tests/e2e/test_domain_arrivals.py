@@ -14,7 +14,7 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from virt import Copy, has_loaded, incoming_qemus_held, libvirtd_of, qemu_processes
+from virt import Copy, has_loaded, holders, incoming_qemus_held, libvirtd_of, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -139,8 +139,10 @@ def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):
         if fault == "kill":
             fleet.end_holder(SOURCE, "web")
         wait_for(lambda: not job())
+        former = holders(lab)
         lab.command("undo", fault, SOURCE)
         wait_for(job)  # while it lasts, libvirt refuses `virsh resume`
+        wait_for(lambda: holders(lab) - former)  # which is started just after the job
     lab.command("undo", "pause")
     lab.command("undo", "kill")
     assert drain.wait(300) == 0

@@ -1,13 +1,12 @@
 """What a domain's record does not say: it was changed unseen, or an earlier release wrote it."""
 
 import json
-import subprocess
 from base64 import b64decode
 
 import libvirt
 import pytest
 from domains import TPM, Fleet
-from harness import needs_root, wait_for
+from harness import etcdctl, needs_root, wait_for
 from test_domain_arrivals import keep_writers_out
 from test_domain_definitions import (
     A,
@@ -96,16 +95,6 @@ def test_a_source_keeps_a_copy_of_the_tpm_that_libvirt_deletes(lab):
     assert fleet.tpm_certificate(fleet.running()["win"], "win") == certificate
     left = list(state_dir(lab, A).glob(f"*/{domain.UUIDString()}/*/tpm2-00.permall"))
     assert any(certificate in file.read_bytes() for file in left)
-
-
-def etcdctl(lab, *arguments, value=b""):
-    host, certs = lab.hosts()["control-1"], lab.layout.certificates
-    port = json.loads(lab.layout.description.read_text())["ports"]["store"]
-    command = ["ip", "netns", "exec", host["netns"], "etcdctl", "--cacert", certs / "ca.pem"]
-    command += ["--cert", certs / "control-1.pem", "--key", certs / "control-1.key"]
-    command += ["--endpoints", f"https://{host['address']}:{port}"]
-    command += ["--dial-timeout", "120s", "--command-timeout", "120s", *arguments]
-    return subprocess.run(command, input=value, stdout=subprocess.PIPE, check=True).stdout
 
 
 def test_a_domain_that_an_earlier_release_recorded_waits_for_its_host(lab):

@@ -16,7 +16,7 @@ from gangway_lab import linux, tables
 from harness import execute, needs_root, paused_in_a_drain, wait_for
 from test_domain_arrivals import drain_held, keep_writers_out, start
 from test_wrong_store import CONTROL, await_marks, disputing, exchange_store, status
-from virt import Copy, incoming_qemus_held, qemu_processes
+from virt import Copy, has_no_job, incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -61,12 +61,12 @@ def put_hidden_overlay(lab, domain):
 def unobserved_until_power_loss(lab, fleet, host):
     """The host's daemon is down, and to all others the host seems to have lost power already."""
     probe = lab.layout.power_probe.read_text()
-    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
+    lab.set_probe("#!/bin/sh\nexit 1\n")
     lab.command("strike", "partition", host)
     lab.command("strike", "kill", host)
     yield
     fleet.cut_power(host)
-    lab.layout.power_probe.write_text(probe)
+    lab.set_probe(probe)
 
 
 def state_dir(lab, host):
@@ -127,7 +127,7 @@ def test_checkpoints_follow_a_domain_and_its_source_keeps_a_copy(lab):
     domain = fleet.domain(fleet.running()["db"], "db")
     assert domain.checkpointLookupByName("tuesday").getParent().getName() == "monday"
     domain.backupBegin("<domainbackup><incremental>monday</incremental></domainbackup>", None)
-    wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+    wait_for(lambda: has_no_job(domain))
     done = domain.jobStats(libvirt.VIR_DOMAIN_JOB_STATS_COMPLETED)
     assert done["type"] == libvirt.VIR_DOMAIN_JOB_COMPLETED
     domain.checkpointCreateXML("<domaincheckpoint><name>wednesday</name></domaincheckpoint>")
@@ -257,7 +257,7 @@ def test_what_was_stopped_or_saved_after_the_store_went_down_stays_so(lab):
     wait_for(beside_note(lab, A, stopped, "stopped").exists)
     lab.command("strike", "kill", A)
     saved.managedSave()
-    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")  # so no other host starts them
+    lab.set_probe("#!/bin/sh\nexit 1\n")  # so no other host starts them
     fleet.cut_power(A)
 
     lab.command("undo")

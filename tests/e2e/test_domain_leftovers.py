@@ -1,11 +1,9 @@
 """The links and mounts with which a move guards a domain's disks do no harm afterwards."""
 
-import contextlib
 import os
 import subprocess
 from pathlib import Path
 
-import libvirt
 import pytest
 from domains import Fleet, disk, xml
 from gangway_lab import processes
@@ -31,12 +29,6 @@ def mount_as_under_systemd(lab, fleet, host):
     conf = files.libvirt / "etc/qemu.conf"
     conf.write_text(conf.read_text().replace("namespaces = []", 'namespaces = ["mount"]'))
     restart_libvirtd(lab, fleet, host)
-
-    def answers():
-        with contextlib.suppress(libvirt.libvirtError):
-            return fleet.connection(host)
-
-    wait_for(answers, 120)
     enter = f"nsenter --mount --uts --target {libvirtd_of(lab, host)}"
     subprocess.run([*enter.split(), "mount", "-n", "--make-rshared", "/"], check=True)
     files.enter.write_text(f'#!/bin/sh\nexec {enter} "$@"\n')

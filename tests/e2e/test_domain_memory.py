@@ -2,15 +2,14 @@
 
 import json
 import threading
-import tomllib
 
 import libvirt
 import libvirt_qemu
 import pytest
-from domains import Fleet, xml
-from gangway_lab import tables
+from domains import xml
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
+from last_rounds import patient_fleet
 from virt import qemu_processes
 
 pytestmark = needs_root
@@ -38,15 +37,6 @@ def migration_of(domain):
     return json.loads(said)["return"]
 
 
-def be_patient(lab, fleet):
-    """Makes all hosts wait for one whose daemon is stopped."""
-    for host in [*fleet.uris, "control-1", "control-2", "control-3"]:
-        file = lab.layout.host(host).config
-        file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"failure_timeout": "30s"}))
-        lab.command("strike", "kill", host)
-    lab.command("undo", "kill")
-
-
 def give_breakpoints(lab, name):
     spec = {"seed": 1, "name": name, "number": 1, "vms": {"name": name, "memory": 32 << 20}}
     spec["log"] = str(lab.layout.guest_log(name))
@@ -67,8 +57,7 @@ def drain_until_held(lab, fleet, name, limit):
 
 @pytest.mark.long
 def test_qemu_is_held_until_the_memory_has_been_sent(lab):
-    fleet = Fleet(lab)
-    be_patient(lab, fleet)
+    fleet = patient_fleet(lab)
     give_breakpoints(lab, "web")
     # The barest q35 machine has less device state than any other that is usual.
     domain = fleet.connection(SOURCE).defineXML(xml("web").replace("'pc'", "'q35'"))
@@ -91,8 +80,7 @@ def test_qemu_is_held_until_the_memory_has_been_sent(lab):
 
 @pytest.mark.long
 def test_a_suspended_domain_whose_whole_stream_fits_in_the_socket_is_moved(lab):
-    fleet = Fleet(lab)
-    be_patient(lab, fleet)
+    fleet = patient_fleet(lab)
     give_breakpoints(lab, "empty")
     firmware = lab.layout.guests / "empty.rom"
     firmware.write_bytes(bytes((64 << 10) - 16) + b"\xfa\xf4".ljust(16, b"\0"))  # cli; hlt

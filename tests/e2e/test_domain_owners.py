@@ -87,7 +87,7 @@ def fleet_with_owners(lab):
 def restart_libvirtd(lab, fleet, host):
     lab.command("strike", "kill-libvirtd", host)
     lab.command("undo", "kill-libvirtd")
-    fleet._connections.pop(host, None)
+    fleet.wait_for_libvirtd(host)
 
 
 def test_the_destinations_copy_dies_and_then_the_sources(lab):
@@ -158,12 +158,6 @@ def test_the_sources_copy_dies_while_no_daemon_holds_a_lock(lab, setting):
     conf = lab.layout.host(SOURCE).libvirt / "etc/qemu.conf"
     conf.write_text(conf.read_text().replace("remember_owner = 1", setting))
     restart_libvirtd(lab, fleet, SOURCE)
-
-    def answers():
-        with contextlib.suppress(libvirt.libvirtError):
-            return fleet.connection(SOURCE)
-
-    wait_for(answers)
     guest = Guest(lab, fleet, "web")
     mounts = Path(f"/proc/{libvirtd_of(lab, SOURCE)}/mountinfo")
     resumed = Breakpoints(lab.layout)

@@ -43,6 +43,8 @@ def refusals_of_dry_run(fleet):
 def test_what_a_destination_or_libvirt_would_refuse_is_foretold(lab):
     fleet, shared = Fleet(lab), lab.layout.guests
     forget_cpu(lab, OTHERS, "core2duo")
+    for host in OTHERS:
+        fleet.wait_for_libvirtd(host)
     fleet.configure(list(fleet.uris), "guests", allow=[str(shared), IMAGES])
     for host in fleet.uris:
         image(local(lab, host) / "other.img", "May" if host == SOURCE else "June")

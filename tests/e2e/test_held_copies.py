@@ -18,7 +18,7 @@ from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, scenario, vms, wait_for
 from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
-from virt import Copy, Hosts, has_loaded, qemu_processes
+from virt import Copy, Hosts, has_loaded, has_no_job, holders, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -35,11 +35,6 @@ def try_to_resume(fleet, host, name):
         libvirt.open(fleet.uris[host]).lookupByName(name).resume()
     except libvirt.libvirtError as error:
         return str(error)
-
-
-def holders(lab):
-    everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
-    return {pid for pid in everything if "gangway-holder" in processes.arguments(pid)}
 
 
 def empty_run_dir(lab, host):
@@ -86,12 +81,7 @@ def kill_daemon_after_finish(lab, fleet, name, in_pause=lambda destination: None
         os.mkfifo(draft)
     finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
     wait_for(lambda: has_loaded(qemu) and fleet.domain(destination, name).state() == finished)
-
-    def has_no_job():
-        with contextlib.suppress(libvirt.libvirtError):
-            return fleet.domain(destination, name).jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
-
-    wait_for(has_no_job)
+    wait_for(lambda: has_no_job(fleet.domain(destination, name)))
     lab.command("strike", "kill", destination)
     draft.unlink()
     return drain, qemu, destination

@@ -9,9 +9,8 @@ from pathlib import Path
 import pytest
 from domains import Fleet
 from gangway_lab import linux
-from harness import BIN, needs_root, scenario, vms, wait_for
+from harness import BIN, etcdctl, needs_root, scenario, vms, wait_for
 from peer import message_types
-from test_domain_changes import etcdctl
 from test_wrong_store import CONTROL, await_marks, disputing, exchange_store, status
 
 pytestmark = [needs_root, pytest.mark.long]

@@ -46,7 +46,7 @@ def answered(question):
 
 
 def without_probe(lab):
-    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
+    lab.set_probe("#!/bin/sh\nexit 1\n")
 
 
 def test_a_domain_that_was_migrated_in_a_rack_that_is_cut_off_is_not_started_again(lab):
@@ -59,7 +59,7 @@ def test_a_domain_that_was_migrated_in_a_rack_that_is_cut_off_is_not_started_aga
     lab.command("strike", "partition", "r01")
     domain.migrateToURI3(fleet.uris[A2], {}, MIGRATE)
     fleet.cut_power(A)
-    lab.layout.power_probe.write_text(probe)
+    lab.set_probe(probe)
 
     wait_for(lambda: f"libvirt on {A2} to say" in note_on(lab, "web"))
     assert lab.vms()["web"]["state"] == "stopped"
@@ -84,9 +84,7 @@ def test_a_probe_that_has_called_a_live_host_off_is_not_believed_about_it(lab):
     fleet.wait_until_listed({"web": A})
     right = lab.layout.power_probe.read_text()
     asked = lab.folder / "asked"
-    lab.layout.power_probe.write_text(
-        f'#!/bin/sh\n[ "$1" = {A} ] || exit 0\necho >>{asked}\nexit 2\n'
-    )
+    lab.set_probe(f'#!/bin/sh\n[ "$1" = {A} ] || exit 0\necho >>{asked}\nexit 2\n')
     restart_control_hosts()  # a new coordinator tries the probe at once
     wait_for(lambda: answered(trials) == 1)
 
@@ -96,11 +94,10 @@ def test_a_probe_that_has_called_a_live_host_off_is_not_believed_about_it(lab):
     wait_for(lambda: len(asked.read_text()) >= 6)
     assert lab.vms()["web"]["state"] == "running" and hosts_running(fleet, "web") == [A]
 
-    lab.layout.power_probe.write_text(right)
+    lab.set_probe(right)
     lab.command("undo", "partition")
     wait_for(lambda: answered(trials) == 2)
-    hosts = lambda: json.loads(lab.gangway("host", "list", "--json").stdout)
-    wait_for(lambda: all(host["live"] for host in hosts()))
+    fleet.wait_until_attended(fleet.uris)
     fleet.cut_power(A)
     wait_for(lambda: fleet.running().get("web") in (B, B2))
 

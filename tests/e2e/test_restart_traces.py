@@ -6,20 +6,19 @@ from pathlib import Path
 
 import libvirt
 import pytest
-from domains import xml
+from domains import Fleet, xml
 from harness import needs_root, wait_for
 from test_domain_definitions import INACTIVE, qcow2, unobserved_until_power_loss
 from test_domain_restarts import starts_on
 from test_restart_evidence import confirm_off
 from test_restart_gate import B2, MIGRATE, A, B, hosts_running, note_on, without_probe
-from test_restart_unobserved import start_fleet
-from virt import Copy
+from virt import Copy, has_no_job, incoming_qemus_held
 
 pytestmark = [needs_root, pytest.mark.long]
 
 
 def test_a_change_on_a_host_that_is_cut_off_is_marked_beside_the_disks(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     without_probe(lab)
     names = ["waits", "is-given-up", "is-unchanged"]
     domains = {name: fleet.start(A, name, devices=qcow2(lab, name)) for name in names}
@@ -49,11 +48,12 @@ def test_a_change_on_a_host_that_is_cut_off_is_marked_beside_the_disks(lab):
     wait_for(lambda: set(fleet.running()) == set(names[1:]))
     lab.command("undo")
     wait_for(lambda: fleet.running().get("waits") == A)
-    assert "<title>new" in fleet.domain(A, "waits").XMLDesc() and not marks("waits")
+    assert "<title>new" in fleet.domain(A, "waits").XMLDesc()
+    wait_for(lambda: not marks("waits"))  # once its host has read the running domain
 
 
 def test_a_domain_stays_guarded_if_the_hook_is_overwritten_and_the_notes_are_removed(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})
     etc = lab.layout.host(A).libvirt / "etc"
@@ -89,7 +89,7 @@ def test_systemd_replaces_the_spare_hook_as_the_lab_does(tmp_path):
 
 
 def test_a_copy_that_ended_with_its_daemon_hides_no_later_migration(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     reached, go_on = lab.folder / "reached", lab.folder / "go-on"
@@ -102,18 +102,19 @@ def test_a_copy_that_ended_with_its_daemon_hides_no_later_migration(lab):
         hook.chmod(0o755)
     drain = lab.start_drain("r01")
     host = wait_for(lambda: reached.exists() and reached.read_text().strip())
-    lab.command("strike", "kill", host)
-    go_on.touch()
-    lab.gangway("drains", "cancel")
+    with incoming_qemus_held(lab):  # so that no second attempt overtakes the command
+        lab.command("strike", "kill", host)
+        go_on.touch()
+        lab.gangway("drains", "cancel")
     drain.wait(120)
-    wait_for(lambda: host not in fleet.copies("web") and domain.jobInfo()[0] == 0)
+    wait_for(lambda: host not in fleet.copies("web") and has_no_job(domain))
 
     domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
     assert (lab.layout.host(host).libvirt / f"etc/gangway/{domain.UUIDString()}.runs").exists()
 
 
 def test_a_deleted_domain_is_not_started_though_its_host_was_lost_before_it_had_a_note(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     lab.gangway("cordon", "r02")
     domain = fleet.connection(A).defineXML(xml("web"))
     note = lab.layout.host(A).libvirt / "etc/gangway" / domain.UUIDString()
@@ -135,7 +136,7 @@ def test_a_deleted_domain_is_not_started_though_its_host_was_lost_before_it_had_
 
 
 def test_a_domain_that_is_started_again_is_kept_if_its_host_is_lost_between_its_records(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     note = lab.layout.host(A).libvirt / "etc/gangway" / domain.UUIDString()
@@ -153,7 +154,7 @@ def test_a_domain_that_is_started_again_is_kept_if_its_host_is_lost_between_its_
 
 
 def test_a_stop_is_noted_though_the_domain_ran_without_a_permit(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     lab.command("strike", "kill", A)

@@ -38,12 +38,6 @@ def live(lab):
     return {host["name"] for host in hosts if host["live"]}
 
 
-def start_fleet(lab, hosts):
-    fleet = Fleet(lab, hosts=hosts)
-    wait_for(lambda: live(lab) == set(fleet.uris))
-    return fleet
-
-
 def waits(lab, name, home, why):
     """Returns once the domain waits for that reason, or has been given to another host."""
     wait_for(lambda: why in note_on(lab, name) or lab.vms()[name]["host"] != home)
@@ -52,7 +46,7 @@ def waits(lab, name, home, why):
 
 @pytest.mark.parametrize("is_leader", [True, False])
 def test_domains_wait_for_a_host_that_outlived_its_daemon(lab, is_leader):
-    fleet = start_fleet(lab, (2, 2))
+    fleet = Fleet(lab, hosts=(2, 2))
     without_probe(lab)
     leader = json.loads(lab.gangway("rack", "list", "--json").stdout)[0]["leader"]
     [home] = {leader} if is_leader else {A, A2} - {leader}
@@ -79,14 +73,12 @@ def test_domains_wait_for_a_host_that_outlived_its_daemon(lab, is_leader):
 
 
 def test_domains_wait_for_a_host_that_had_power_while_it_was_cut_off(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     asked = lab.folder / "asked"
     right = lab.layout.power_probe.read_text()
-    lab.layout.power_probe.write_text(
-        right.replace("\n", f'\n[ "$1" = {A} ] && echo >>{asked}\n', 1)
-    )
+    lab.set_probe(right.replace("\n", f'\n[ "$1" = {A} ] && echo >>{asked}\n', 1))
     lab.command("strike", "partition", "r01")
     wait_for(lambda: A not in live(lab))
     asked.write_text("")
@@ -97,7 +89,7 @@ def test_domains_wait_for_a_host_that_had_power_while_it_was_cut_off(lab):
 
 @pytest.mark.parametrize("is_leader", [True, False])
 def test_a_rack_remembers_a_change_that_could_not_be_published(lab, is_leader):
-    fleet = start_fleet(lab, (2, 2))
+    fleet = Fleet(lab, hosts=(2, 2))
     without_probe(lab)
     leader = json.loads(lab.gangway("rack", "list", "--json").stdout)[0]["leader"]
     [home] = {leader} if is_leader else {A, A2} - {leader}
@@ -114,7 +106,7 @@ def test_a_rack_remembers_a_change_that_could_not_be_published(lab, is_leader):
 
 
 def test_a_hook_that_was_removed_unobserved_is_back_before_libvirt_autostarts(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})
     hook = lab.layout.host(A).libvirt / "etc/hooks/qemu.d/gangway"
@@ -144,7 +136,7 @@ def test_systemd_puts_the_hook_back_as_the_lab_does(tmp_path):
 
 
 def test_no_domain_is_booted_on_a_disk_that_has_been_given_an_overlay(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     without_probe(lab)  # so that only the storage can tell
     db = fleet.start(A, "db", devices=qcow2(lab, "base"))
     fleet.start(A, "web", devices=qcow2(lab, "web"))
@@ -169,12 +161,12 @@ def test_no_domain_is_booted_on_a_disk_that_has_been_given_an_overlay(lab):
 def break_probe(lab):
     """It calls A off. Returns the right one."""
     right = lab.layout.power_probe.read_text()
-    lab.layout.power_probe.write_text(f'#!/bin/sh\n[ "$1" = {A} ] && exit 2\nexit 0\n')
+    lab.set_probe(f'#!/bin/sh\n[ "$1" = {A} ] && exit 2\nexit 0\n')
     return right
 
 
 def test_a_probe_is_not_believed_while_the_hosts_address_answers(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     lab.command("strike", "pause", A)
@@ -184,7 +176,7 @@ def test_a_probe_is_not_believed_while_the_hosts_address_answers(lab):
 
 
 def test_a_probe_that_was_wrong_is_believed_once_it_has_said_on_of_a_silent_host(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     right = break_probe(lab)
@@ -195,15 +187,16 @@ def test_a_probe_that_was_wrong_is_believed_once_it_has_said_on_of_a_silent_host
     lab.command("strike", "partition", A)
     wait_for(lambda: "it also said so while that host answered" in note_on(lab, "web"))
 
-    lab.layout.power_probe.write_text(right)
+    lab.set_probe(right)
     wait_for(lambda: "probe" not in note_on(lab, "web"))
+    wait_for(lambda: kinds_of_event(lab, A).count("probe") > 1)  # it is written after that
     assert kinds_of_event(lab, A).count("probe") == 2
     fleet.cut_power(A)
     assert wait_for(lambda: lab.vms()["web"]["state"] == "stopped" or kinds_of_event(lab, "web"))
 
 
 def test_a_lost_guest_is_not_listed_as_running_while_the_store_is_disputed(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
     exchange_store(lab, save_as="backup", put_back="backup")
@@ -218,7 +211,7 @@ def test_a_lost_guest_is_not_listed_as_running_while_the_store_is_disputed(lab):
 
 
 def test_a_silent_host_is_not_forgotten_with_a_domain_that_ran_there(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     without_probe(lab)
     fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
@@ -230,7 +223,7 @@ def test_a_silent_host_is_not_forgotten_with_a_domain_that_ran_there(lab):
 
 
 def test_a_start_that_fails_leaves_no_permit(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     without_probe(lab)
     fleet.start(A, "db", devices=qcow2(lab, "base"))
     fleet.wait_until_listed({"db": A})
@@ -248,7 +241,7 @@ def test_a_start_that_fails_leaves_no_permit(lab):
 
 
 def test_a_domain_is_kept_if_its_new_host_fails_before_it_has_seen_it(lab):
-    fleet = start_fleet(lab, (2, 2))
+    fleet = Fleet(lab, hosts=(2, 2))
     domains = {name: fleet.start(A, name) for name in ("web", "stopped")}
     fleet.wait_until_listed(dict.fromkeys(domains, A))
     lab.command("strike", "kill", A2)
@@ -266,7 +259,7 @@ def test_a_domain_is_kept_if_its_new_host_fails_before_it_has_seen_it(lab):
 
 
 def test_after_a_new_store_domains_start_once_all_hosts_of_the_old_one_have_answered(lab):
-    fleet = start_fleet(lab, (1, 2))
+    fleet = Fleet(lab, hosts=(1, 2))
     fleet.start(A, "db", autostart=True)
     fleet.connection(B).defineXML(fleet.start(A, "twice").XMLDesc())
     fleet.wait_until_listed({"db": A, "twice": A})

@@ -133,7 +133,8 @@ def test_a_guest_for_a_host_that_is_off_is_created_on_another_and_the_command_sa
     lab.up(scenario(vms(count=1, memory="1MiB"), hosts=(2, 2)))
     lab.gangway("vm", "delete", "web-0001")
     lab.command("strike", "power-loss", HOST)
-    wait_for(lambda: not json.loads(lab.gangway("host", "list", "--json").stdout)[0]["live"])
+    hosts = lambda: json.loads(lab.gangway("host", "list", "--json").stdout)
+    wait_for(lambda: [each["name"] for each in hosts() if not each["live"]] == [HOST])
     said = lab.gangway("vm", "create", lab.layout.definitions).stdout
     assert f"web-0001 is on r01-h02, not on {HOST}." in said
     vm = lab.vms()["web-0001"]

@@ -7,8 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, needs_root, scenario, vms, wait_for
-
-CONTROL = ["control-1", "control-2", "control-3"]
+from test_wrong_store import CONTROL, await_marks, disputing
 
 
 @pytest.mark.long
@@ -48,6 +47,7 @@ def test_a_backup_is_restored_as_documented(lab):
         *("--cacert", certs / "ca.pem", "--cert", certs / "control-1.pem"),
         *("--key", certs / "control-1.key", "snapshot", "save", backup),
     )
+    await_marks(lab)  # or a host may dispute the backup, sooner or later, or never
     for name in CONTROL:
         lab.command("strike", "wipe", name)
 
@@ -61,15 +61,8 @@ def test_a_backup_is_restored_as_documented(lab):
     restore("control-3")
     lab.command("undo")
     assert wait_for(lambda: status().get("store_id")) == store_id
-
-    def all_follow():
-        found = status()
-        if found.get("disputes"):
-            accept = ["store", "accept", store_id]
-            subprocess.run([BIN / "gangway", "--config", lab.layout.client_config, *accept])
-            return False
-        return found.get("hosts") and all(host["live"] for host in found["hosts"])
-
-    wait_for(all_follow)
+    wait_for(lambda: len(disputing(lab)) == 3)
+    lab.gangway("store", "accept", store_id)
+    wait_for(lambda: all(host["live"] for host in status()["hosts"]) and not disputing(lab))
     assert [lab.log(guest)[-1]["pid"] for guest in lab.vms()] == pids
     lab.drain("r01")

@@ -1,10 +1,12 @@
 """A store that is empty or older, and a run_dir that has gone: nothing is taken for dead."""
 
 import base64
+import contextlib
 import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -34,11 +36,20 @@ def starts(lab):
 
 
 def await_marks(lab):
-    """Returns once every host has saved a mark that is later than this call."""
-    for host in ["r01-h01", *DESTINATIONS]:
-        (Path(lab.hosts()[host]["data_dir"]) / "store-mark").unlink(missing_ok=True)
-    for host in ["r01-h01", *DESTINATIONS]:
-        wait_for((Path(lab.hosts()[host]["data_dir"]) / "store-mark").exists)
+    """Returns once every host has saved a mark that is later than this call. That takes two saves,
+    since the first may be of a mark that the host had already."""
+    disks = [Path(host["data_dir"]) for host in lab.hosts().values() if host["rack"]]
+    marks = {disk: set() for disk in disks}
+
+    def note():
+        for disk in disks:
+            with contextlib.suppress(FileNotFoundError):
+                marks[disk].add((disk / "store-mark").read_bytes())
+
+    note()
+    before = {disk: len(marks[disk]) for disk in disks}
+    wait_for(lambda: note() or all(len(marks[disk]) >= before[disk] + 2 for disk in disks))
+    subprocess.run(["sync", *disks], check=True)  # a daemon syncs the folder after the renaming
 
 
 def exchange_store(lab, save_as, put_back=None, also_off=(), meanwhile=lambda: None):
@@ -65,7 +76,7 @@ def test_an_empty_store_costs_no_image_and_hosts_return_to_the_real_one(lab):
     exchange_store(lab, save_as="real", also_off=["r02"])
     wait_for(lambda: len(disputing(lab)) == 3)
     assert "WRONG STORE" in lab.gangway("status").stdout
-    assert "WRONG STORE" in Path(lab.hosts()["r02-h01"]["log"]).read_text()
+    wait_for(lambda: "WRONG STORE" in Path(lab.hosts()["r02-h01"]["log"]).read_text())
     assert logs(lab) == before
 
     exchange_store(lab, save_as="empty", put_back="real")

@@ -57,6 +57,16 @@ class Hosts:
             self._connections[host] = libvirt.open(self.uris[host])
         return self._connections[host]
 
+    def wait_for_libvirtd(self, host):
+        """The lab's `undo` returns before a new one answers."""
+
+        def answers():
+            with contextlib.suppress(libvirt.libvirtError):
+                return self.connection(host)
+
+        self._connections.pop(host, None)
+        wait_for(answers)
+
     def domain(self, host, name):
         return self.connection(host).lookupByName(name)
 
@@ -81,6 +91,18 @@ class Hosts:
             except libvirt.libvirtError:
                 found[host] = Copy("unknown", False, False)
         return {host: copy for host, copy in found.items() if copy}
+
+
+def has_no_job(domain):
+    """libvirt refuses to describe an incoming job, and may fail to describe one that is ending."""
+    with contextlib.suppress(libvirt.libvirtError):
+        return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
+    return False
+
+
+def holders(lab):
+    everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
+    return {pid for pid in everything if "gangway-holder" in processes.arguments(pid)}
 
 
 def libvirtd_of(lab, host):
@@ -143,10 +165,13 @@ class Observer:
             before = running
 
     def _note_lives(self):
+        ended = set()  # on a busy machine, other processes soon get their ids
         while not self._over.wait(0.01):
-            for pid in {line["pid"] for line in self._lab.log(self._name)}:
+            for pid in {line["pid"] for line in self._lab.log(self._name)} - ended:
                 now = time.monotonic_ns()
-                if not processes.is_stopped(pid):
+                if not processes.is_alive(pid):
+                    ended.add(pid)
+                elif not processes.is_stopped(pid):
                     self._last_alive[pid] = now
 
     def _runs(self):

@@ -19,10 +19,21 @@ namespace {
 
 constexpr size_t kKeptBytes = 300;
 constexpr int kLifeline = STDERR_FILENO + 1;
-// The program replaces the shell, and so leads its process group. A member of that group, which is
-// not the program's child, kills the group if the lifeline closes before a line has come.
-constexpr char kWatch[] =
-    R"(( (trap '' HUP INT TERM; read -r line <&3 || kill -s KILL 0) & ) >/dev/null 2>&1; exec "$@" 3<&-)";
+constexpr Duration kTimeToKill = 2s;
+// The program replaces this shell, which leads a session and has told the watcher so.
+constexpr char kAnnounce[] = R"(echo $$ >&3 && exec "$@" 3>&-)";
+// The watcher kills that session if the lifeline closes before a second line has come. Linux kills
+// only by process group, and a step under timeout(1) has its own. The pattern ends with more than a
+// process's name can hold, since any user can choose such a name.
+constexpr char kWatch[] = R"sh(trap '' HUP INT TERM
+read -r session <&3 && [ -n "$session" ] && ! read -r line <&3 || exit
+groups=-$session
+for round in 1 2 3 4 5; do
+  kill -s KILL -- $groups
+  groups=$(cat /proc/[0-9]*/stat |
+    LC_ALL=C sed -n "s/.*) [^Z] [0-9]* \([1-9][0-9]*\) $session [^)]\{64,\}\$/-\1/p")
+  [ -n "$groups" ] || exit
+done)sh";
 
 std::vector<char*> pointers_to(std::vector<std::string>& texts) {
   std::vector<char*> pointers;
@@ -35,7 +46,6 @@ std::vector<char*> pointers_to(std::vector<std::string>& texts) {
 // Returns an error number, as posix_spawn() does.
 int start(pid_t& child, std::vector<std::string> command, std::vector<std::string> environment,
           const File& output, const File& lifeline) {
-  if (lifeline) command.insert(command.begin(), {"/bin/sh", "-c", kWatch, "gangway-hook"});
   for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -49,7 +59,8 @@ int start(pid_t& child, std::vector<std::string> command, std::vector<std::strin
   sigset_t all;
   sigfillset(&all);
   posix_spawnattr_setsigdefault(&attributes, &all);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGDEF);
+  posix_spawnattr_setflags(
+      &attributes, (lifeline ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP) | POSIX_SPAWN_SETSIGDEF);
   const int code = posix_spawnp(&child, command.at(0).c_str(), &actions, &attributes,
                                 pointers_to(command).data(), pointers_to(environment).data());
   posix_spawnattr_destroy(&attributes);
@@ -82,6 +93,41 @@ int reap(pid_t child) {
   return status;
 }
 
+File open_process(pid_t child) {
+  return File(static_cast<int>(::syscall(SYS_pidfd_open, child, 0)));
+}
+
+// Runs kWatch. When this object ends, or this process, it kills the program unless that is spared.
+class Watcher {
+ public:
+  ~Watcher() {
+    if (child_ == 0) return;
+    lifeline_ = File();
+    std::string nothing;
+    follow(open_process(child_), File(), now() + kTimeToKill, nothing);
+    std::thread(reap, child_).detach();
+  }
+
+  int watch() {  // as start()
+    std::array<int, 2> ends{};
+    if (::pipe2(ends.data(), O_CLOEXEC) != 0) return errno;
+    its_end_ = File(ends[0]);
+    lifeline_ = File(ends[1]);
+    const File nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+    if (!nowhere) return errno;
+    return start(child_, {"/bin/sh", "-c", kWatch, "gangway-hook-watcher"}, {}, nowhere, its_end_);
+  }
+  const File& lifeline() const { return lifeline_; }
+  void spare() const {
+    if (lifeline_) std::ignore = ::write(lifeline_.descriptor(), "\n", 1);
+  }
+
+ private:
+  pid_t child_ = 0;
+  File its_end_;  // so that no write raises SIGPIPE
+  File lifeline_;
+};
+
 }  // namespace
 
 CommandResult run_command(std::vector<std::string> command, std::vector<std::string> environment,
@@ -93,22 +139,25 @@ CommandResult run_command(std::vector<std::string> command, std::vector<std::str
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return failure(errno);
   const File output(ends[0]);
   File written(ends[1]);
-  ends = {-1, -1};
-  if (if_we_die == IfWeDie::kKill && ::pipe2(ends.data(), O_CLOEXEC) != 0) return failure(errno);
-  const File lifeline(ends[0]), our_end(ends[1]);
+  std::optional<Watcher> watcher(std::in_place);
+  if (if_we_die == IfWeDie::kKill) {
+    if (const int code = watcher->watch()) return failure(code);
+    command.insert(command.begin(), {"/bin/sh", "-c", kAnnounce, "gangway-hook"});
+  }
   pid_t child = 0;
-  const int code = start(child, std::move(command), std::move(environment), written, lifeline);
+  const int code =
+      start(child, std::move(command), std::move(environment), written, watcher->lifeline());
   if (code != 0) return failure(code);
   written = File();
-  const File process(static_cast<int>(::syscall(SYS_pidfd_open, child, 0)));
+  const File process = open_process(child);
   std::string printed;
   if (!follow(process, output, now() + timeout, printed)) {
     ::kill(-child, SIGKILL);
+    watcher.reset();                    // while the id is still the program's
     std::thread(reap, child).detach();  // it may be stuck on a disk
     return {.output = "it did not end within " + format_duration(timeout)};
   }
-  // What it has left running is meant to.
-  if (our_end) std::ignore = ::write(our_end.descriptor(), "\n", 1);
+  watcher->spare();  // what it has left running is meant to
   const int status = reap(child);
   if (!WIFEXITED(status)) return {.output = "it was killed"};
   absl::StripAsciiWhitespace(&printed);

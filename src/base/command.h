@@ -13,7 +13,8 @@ struct CommandResult {
   std::string output;         // the last line that it printed, or else what became of it
 };
 
-// With kKill a shell starts the program, so one that cannot be run exits with 126 or 127.
+// With kKill a shell starts the program, so one that cannot be run exits with 126 or 127. The
+// program then has a session of its own, and whatever kills it kills that whole session.
 enum class IfWeDie { kRunOn, kKill };
 
 // Runs an administrator's program, which is looked for in PATH. `environment` ("NAME=value") is

@@ -4,8 +4,6 @@ undoes it. The hook is a script that limits its slow step with timeout(1), which
 With `control`, it is `timeout --foreground`, which makes none.
 """
 
-# Open: only the hook's process group is killed.
-
 import sys
 
 from gangway_lab import processes
@@ -32,9 +30,10 @@ def case(lab, fleet):
     lab.command("strike", "kill", A)
     lab.command("undo", "kill")
     status = soon(lambda: drain.poll() is not None, 45) and drain.poll()
-    outlived = processes.is_alive(hook)
+    is_alive = lambda: before in processes.arguments(hook)  # another process may get its id
+    outlived = is_alive()
     gate.touch()
-    wait_for(lambda: not processes.is_alive(hook))
+    wait_for(lambda: not is_alive())
     drain.wait(120)
     lines = record.read_text().splitlines()
     return lines[-1].startswith("out"), (

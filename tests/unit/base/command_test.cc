@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include "base/file.h"
 
 namespace gangway {
 namespace {
@@ -35,6 +39,33 @@ TEST(Command, ThatWouldDieWithUsLeadsItsGroupAndMayLeaveProcessesBehind) {
   EXPECT_EQ(run("kill -s 0 -- -$$ && exit 3").status, 3);
   const pid_t left = std::stoi(run("sleep 100 & echo $!").output);
   EXPECT_EQ(run(fmt::format("grep -qv ') Z ' /proc/{0}/stat && kill {0}", left)).status, 0);
+}
+
+// `run` gets a script whose step has its own process group, and holds a pipe open while it lives.
+template <typename Run>
+void expect_end_of_step(const std::string& first_command, Run run) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe(ends.data()), 0);
+  const File ours(ends[0]);
+  File theirs(ends[1]);
+  run(fmt::format("exec 9>/proc/$PPID/fd/{}; timeout 100 sh -c \"{}; sleep 100\"; true", ends[1],
+                  first_command));
+  theirs = File();
+  pollfd closed{ours.descriptor(), POLLIN};
+  EXPECT_EQ(::poll(&closed, 1, 60'000), 1);
+}
+
+TEST(Command, ThatDiesWithUsTakesAlongAStepInAnotherGroup) {
+  expect_end_of_step("kill -9 $PPID", [](const std::string& script) {
+    EXPECT_EXIT(run_command({"sh", "-c", script}, {}, 5min, IfWeDie::kKill),
+                testing::KilledBySignal(SIGKILL), "");
+  });
+}
+
+TEST(Command, ThatTimesOutTakesAlongAStepInAnotherGroup) {
+  expect_end_of_step("true", [](const std::string& script) {
+    EXPECT_EQ(run_command({"sh", "-c", script}, {}, 200ms, IfWeDie::kKill).status, std::nullopt);
+  });
 }
 
 }  // namespace

@@ -82,6 +82,10 @@ def kill_daemon_after_finish(lab, fleet, name, in_pause=lambda destination: None
     finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
     wait_for(lambda: has_loaded(qemu) and fleet.domain(destination, name).state() == finished)
     wait_for(lambda: has_no_job(fleet.domain(destination, name)))
+    # Before that note it writes how long the processors have run, if the kernel tells that.
+    notes = lab.layout.host(destination).libvirt_run / "libvirt/gangway"
+    note = notes / f"{fleet.domain(destination, name).UUIDString()}.finish"
+    wait_for(lambda: note.exists() or not os.path.exists("/proc/self/schedstat"))
     lab.command("strike", "kill", destination)
     draft.unlink()
     return drain, qemu, destination

@@ -3,8 +3,6 @@ later suspended on purpose, and libvirtd restarts. The next daemon must leave it
 With `control`, libvirtd does not restart.
 """
 
-# Open: after a restart of libvirtd, the daemon cannot tell that the guest has run since Finish.
-
 import sys
 
 import libvirt

@@ -129,6 +129,9 @@ struct TrialProgress {
 };
 TrialProgress read_trial_progress(const Memory& memory);
 
+// In an instance's directory: the id of its last move from this host. A Hold keeps a copy of it.
+inline constexpr char kLastMove[] = "last-move";
+
 inline Path permits_dir(const Path& run_dir) { return run_dir / "permitted-domains"; }
 
 // It does not block.

@@ -8,6 +8,8 @@ namespace gangway::guest::libvirt {
 // For what must last as long as libvirt's own state of a domain, whatever becomes of run_dir.
 inline constexpr char kBesideLibvirt[] = "/run/libvirt/gangway";
 Path make_path_beside_libvirt(const std::string& name);  // it makes the directory
+// Those files there that are named after an instance which `run_dir` no longer has.
+std::vector<Path> forgotten_notes(const Path& run_dir, std::string_view extension);
 
 // These are in an instance's directory.
 inline constexpr char kProcess[] = "process";
@@ -21,7 +23,7 @@ inline constexpr char kHasBegun[] = "has-begun-to-leave";
 // (DomainHost::install_guard), and nobody can end the paused instance and start a second guest.
 //
 // Without the note, the pause could not be told from a user's. So it has a copy beside libvirt's
-// state, which names the instance and its process.
+// state, which names the instance, its process and its last move.
 class Hold {
  public:
   Hold(const Path& directory, const std::string& uuid)
@@ -42,8 +44,9 @@ class Hold {
 
   // Whether the copy is of this instance, and its process lives. The directory need not exist.
   bool has_copy() const;
-  void restore() const;     // from that copy, if there is one
-  void write_copy() const;  // once the directory has the process
+  static bool has_copy_of(const Path& directory);  // the same, whatever the domain
+  void restore() const;                            // from that copy, if there is one
+  void write_copy() const;                         // once the directory has the process
   void remove_copy() const;
 
   // Tells libvirt's hook that the domain's coming end is not a stop of the guest.

@@ -334,7 +334,10 @@ class Host final : public DomainHost {
     is_guard_new_ = false;
   }
 
-  void undo_forgotten(const Path& run_dir) override { Shield::lower_forgotten(run_dir); }
+  void undo_forgotten(const Path& run_dir) override {
+    Shield::lower_forgotten(run_dir);
+    remove_forgotten_links(run_dir);
+  }
 
   proto::ExaminedHost examine() override {
     const auto ask = [&] {

@@ -12,10 +12,11 @@
 
 #include <fstream>
 #include <future>
-#include <set>
+#include <map>
 #include <sstream>
 #include <thread>
 
+#include "guest/libvirt/hold.h"
 #include "guest/libvirt/obstacles.h"
 #include "guest/libvirt/owners.h"
 #include "guest/process/procfs.h"
@@ -25,6 +26,7 @@ namespace {
 
 constexpr Duration kStorageTimeout = 2s;
 constexpr char kMark[] = "shielded";
+constexpr char kMountsExtension[] = ".mounts";
 
 // Only the first is needed. The others mean nothing for an image, and tell a shield from any mount
 // of an administrator's.
@@ -42,10 +44,33 @@ void enter_libvirtds_mounts() {
   if (mounts && ::unshare(CLONE_FS) == 0) ::setns(mounts.descriptor(), CLONE_NEWNS);
 }
 
-bool is_mount_point(const Path& path) {
+struct Mount {
+  bool exists = false;
+  uint64_t inode = 0;
+};
+
+Mount mount_at(const Path& path) {
   struct statx status{};
-  return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) return {};
+  return {(status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, status.stx_ino};
+}
+
+// The files that were no mount points before a shield was raised, with their inodes. A daemon that
+// dies as it makes a mount may leave that writable, and then only this list tells whose it is.
+using Mounts = std::map<Path, uint64_t>;
+
+Mounts read_mounts(const Path& list) {
+  Mounts mounts;
+  std::ifstream lines(list);
+  uint64_t inode = 0;
+  for (Path path; lines >> path >> inode;) mounts[path] = inode;
+  return mounts;
+}
+
+void unmount_if_listed(const Path& path, const Mounts& listed) {
+  if (!listed.contains(path)) return;
+  const Mount mount = mount_at(path);
+  if (mount.exists && mount.inode == listed.at(path)) ::umount2(path.c_str(), MNT_DETACH);
 }
 
 // The guest has written to the file, so a read-only mount there is the shield.
@@ -69,15 +94,15 @@ void set_read_only(const Path& path, bool is_wanted) {
 
 struct Shield::State {
   const Path list;
-  // It exists while a mount may. It lists the files that were no mount points before, since a
-  // daemon that dies as it makes a mount may leave that writable.
-  const Path mark;
+  const Path mark;           // it exists while a mount may
+  const std::string mounts;  // the name of its Mounts, which are beside libvirt's state
   std::atomic<bool> is_wanted = false;
   std::mutex mutex;  // for the mounts
 };
 
 Shield::Shield(const Path& directory)
-    : state_(std::make_shared<State>(directory / kOwnersAtSource, directory / kMark)) {}
+    : state_(std::make_shared<State>(directory / kOwnersAtSource, directory / kMark,
+                                     directory.filename().string() + kMountsExtension)) {}
 
 void Shield::raise() const {
   if (Owners(state_->list).has_files() && std::ofstream(state_->mark, std::ios::app)) set(true);
@@ -92,7 +117,12 @@ void Shield::lower_forgotten(const Path& run_dir) {
   for (const auto& entry : std::filesystem::directory_iterator(run_dir, missing)) {
     if (::access((entry.path() / kMark).c_str(), F_OK) == 0) return;  // so nothing was lost
   }
-  std::packaged_task task([] {
+  Mounts listed;
+  for (const Path& list : forgotten_notes(run_dir, kMountsExtension)) {
+    listed.merge(read_mounts(list));
+    ::unlink(list.c_str());
+  }
+  std::packaged_task task([listed] {
     enter_libvirtds_mounts();
     std::vector<std::string> points;
     std::ifstream mounts("/proc/thread-self/mountinfo");
@@ -106,6 +136,7 @@ void Shield::lower_forgotten(const Path& run_dir) {
       spdlog::warn("unmounting {}, which a move has left read-only", point);
       set_read_only(point, false);
     }
+    for (const auto& [path, inode] : listed) unmount_if_listed(path, listed);
   });
   const std::future<void> done = task.get_future();
   std::thread(std::move(task)).detach();
@@ -118,20 +149,21 @@ void Shield::set(bool is_wanted) const {
   std::packaged_task task([state = state_, paths = Owners(state_->list).paths()] {
     const std::lock_guard lock(state->mutex);
     const File directory(::open(state->mark.parent_path().c_str(), O_PATH | O_CLOEXEC));
-    std::set<Path> unmounted;
-    std::ifstream lines(state->mark);
-    for (Path path; lines >> path;) unmounted.insert(path);
-    std::ofstream mark;
-    if (lines.is_open()) mark.open(state->mark, std::ios::app);
+    const Path list = make_path_beside_libvirt(state->mounts);
+    const File beside(::open(kBesideLibvirt, O_PATH | O_CLOEXEC));
+    const Mounts listed = read_mounts(list);
+    std::ofstream lines(list, std::ios::app);
     enter_libvirtds_mounts();
     for (const Path& path : paths) {
       const bool is_wanted = state->is_wanted;
-      if (is_wanted && !is_mount_point(path)) mark << path << '\n' << std::flush;
+      if (const Mount mount = mount_at(path); is_wanted && !mount.exists)
+        lines << path << ' ' << mount.inode << '\n' << std::flush;
       set_read_only(path, is_wanted);
-      if (!is_wanted && unmounted.contains(path) && is_mount_point(path))
-        ::umount2(path.c_str(), MNT_DETACH);
+      if (!is_wanted) unmount_if_listed(path, listed);
     }
-    if (!state->is_wanted) ::unlinkat(directory.descriptor(), state->mark.filename().c_str(), 0);
+    if (state->is_wanted) return;
+    ::unlinkat(beside.descriptor(), state->mounts.c_str(), 0);
+    ::unlinkat(directory.descriptor(), state->mark.filename().c_str(), 0);
   });
   const std::future<void> done = task.get_future();
   std::thread(std::move(task)).detach();

@@ -3,8 +3,6 @@ run_dir is emptied. The next daemon must remove the move's link, which would kee
 disk once that is deleted. With `control`, run_dir is kept.
 """
 
-# Open: only run_dir lists the links of a domain that does not run.
-
 import sys
 
 from harness import wait_for

@@ -3,8 +3,6 @@ is emptied. Once the domain has left, no mount must be left on the disk.
 With `control`, it is killed after both calls.
 """
 
-# Open: without the note in run_dir, nothing tells a writable mount from an administrator's.
-
 import functools
 
 import small

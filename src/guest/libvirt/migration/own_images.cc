@@ -17,6 +17,7 @@
 #include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/hold.h"
 #include "guest/libvirt/obstacles.h"
 #include "guest/process/procfs.h"
 
@@ -26,6 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStorageTimeout = 5s;
+constexpr char kCopyExtension[] = ".images";
 
 struct Image {
   FileId id;
@@ -121,6 +123,26 @@ Image image_at(const Path& path, const struct stat& status, const std::string& u
   return image;
 }
 
+std::vector<Image> read_images(const Path& list) {
+  std::vector<Image> images;
+  std::ifstream lines(list);
+  for (Image each; lines >> each.id.first >> each.id.second >> each.owns_link >> each.is_squashed >>
+                   each.user >> each.group >> std::quoted(each.path) >> std::quoted(each.link);) {
+    each.index = 0;
+    if (lines.peek() == ' ') lines >> each.index;
+    images.push_back(each);
+  }
+  return images;
+}
+
+// It stays if the image has lost its path, or is reached through it.
+void remove_spare_link(const Image& image) {
+  const auto owner = image.act_as_owner();
+  if (!has_lost_its_path(image) && has_link(image) && !has_aside(image) &&
+      !is_reached_through_link(image))
+    ::unlink(image.link.c_str());
+}
+
 }  // namespace
 
 struct OwnImages::State {
@@ -132,17 +154,11 @@ struct OwnImages::State {
   std::map<FileId, File> descriptors;  // they keep the images that have no link
   std::set<FileId> put_back;           // by this daemon
 
-  std::vector<Image> read() const {
-    std::vector<Image> images;
-    std::ifstream lines(list);
-    for (Image each; lines >> each.id.first >> each.id.second >> each.owns_link >>
-                     each.is_squashed >> each.user >> each.group >> std::quoted(each.path) >>
-                     std::quoted(each.link);) {
-      each.index = 0;
-      if (lines.peek() == ' ') lines >> each.index;
-      images.push_back(each);
-    }
-    return images;
+  std::vector<Image> read() const { return read_images(list); }
+
+  // A source's list has a copy beside libvirt's state, so that its links do not outlast run_dir.
+  std::string name_of_copy() const {
+    return list.parent_path().filename().string() + kCopyExtension;
   }
 
   void write(const std::vector<Image>& images) const {
@@ -153,6 +169,8 @@ struct OwnImages::State {
            << std::quoted(each.path) << ' ' << std::quoted(each.link) << ' ' << each.index << '\n';
     }
     replace_unsynced_file(list, text.str());
+    if (images.front().owns_link)
+      std::ofstream(make_path_beside_libvirt(name_of_copy())) << text.str();
   }
 
   // Whether libvirt has taken the image from its disk on purpose, as it may while no daemon runs.
@@ -284,6 +302,7 @@ bool OwnImages::settle(bool is_guest_here) const {
   return run([images = state_->read(), is_guest_here](State& state) {
            bool are_own = true;
            for (const Image& image : images) are_own &= state.settle(image, is_guest_here);
+           ::unlink((Path(kBesideLibvirt) / state.name_of_copy()).c_str());
            ::unlink(state.list.c_str());
            state.descriptors.clear();
            state.put_back.clear();
@@ -319,10 +338,7 @@ void remove_left_links(virConnectPtr connection, const DomainHandle& domain) try
   for (const Path& path : paths) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
-    const Image image = image_at(path, status, uuid, ::access(path.c_str(), W_OK) != 0);
-    const auto owner = image.act_as_owner();
-    if (has_link(image) && !has_aside(image) && !is_reached_through_link(image))
-      ::unlink(image.link.c_str());
+    remove_spare_link(image_at(path, status, uuid, ::access(path.c_str(), W_OK) != 0));
   }
 } catch (const Error& error) {
   spdlog::warn("looking for links that a move has left: {}", error.what());
@@ -334,6 +350,21 @@ void remove_left_links(const std::string& uri, const std::string& uuid) try {
                        [uuid](virConnectPtr to) { remove_left_links(to, get_domain(to, uuid)); });
 } catch (const Error& error) {
   spdlog::warn("{}: uuid={}", error.what(), uuid);
+}
+
+void remove_forgotten_links(const Path& run_dir) {
+  std::vector<Image> images;
+  for (const Path& list : forgotten_notes(run_dir, kCopyExtension)) {
+    // A paused copy's move may go on, and its destination may yet need the links.
+    if (!Hold::has_copy_of(run_dir / list.stem()))
+      std::ranges::copy(read_images(list), std::back_inserter(images));
+    ::unlink(list.c_str());
+  }
+  if (images.empty()) return;
+  std::packaged_task task([images] { std::ranges::for_each(images, remove_spare_link); });
+  const std::future<void> done = task.get_future();
+  std::thread(std::move(task)).detach();
+  done.wait_for(kStorageTimeout);
 }
 
 }  // namespace gangway::guest::libvirt

@@ -50,5 +50,7 @@ class OwnImages {
 void remove_left_links(virConnectPtr connection, const DomainHandle& domain);
 // The same for one that others have started. It waits only briefly, and does not throw.
 void remove_left_links(const std::string& uri, const std::string& uuid);
+// For a daemon that starts: those whose lists have been lost with `run_dir`. It waits only briefly.
+void remove_forgotten_links(const Path& run_dir);
 
 }  // namespace gangway::guest::libvirt

@@ -14,12 +14,12 @@ using Stage = move::ArrivalNote::Stage;
 
 // Either copy is lost to this daemon if run_dir has been emptied. It would then stay paused for
 // ever, whether it is the guest or a spare copy.
-Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
-  if (record.owner() == self_.host && record.boot_id() == self_.boot_id &&
-      ledger::awaits_arrival(record)) {
-    co_return co_await find_arrival(record);
+Task<Record> DomainReconciler::find_held_instance(std::string guest, Record record) {
+  if (record && record->owner() == self_.host && record->boot_id() == self_.boot_id &&
+      ledger::awaits_arrival(*record)) {
+    co_await find_arrival(*record);
+    co_return record;
   }
-  const std::string& guest = record.definition().name();
   std::map<std::string, InstanceId> missing;
   for (const auto& [uuid, note] : notes_.all()) {
     if (note.guest() == guest && note.instance() != 0 && note.boot_id() == self_.boot_id &&
@@ -28,7 +28,7 @@ Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
     }
   }
   for (const auto& [uuid, instance] : missing) {
-    proto::GuestDefinition definition = record.definition();
+    proto::GuestDefinition definition = record ? record->definition() : proto::GuestDefinition();
     // Once its move has committed, a source is no longer shown the guest's definition.
     if (definition.libvirt().uuid() != uuid) {
       const auto found =
@@ -37,8 +37,13 @@ Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
       definition = found->definition;
       definition.set_name(guest);
     }
-    co_await take_back_if_held(definition, instance);
+    if (!co_await take_back_if_held(definition, instance) || record) continue;
+    // As in GuestReconciler::reconcile(): a store that knows how that move ended has not been
+    // wiped.
+    const MoveId move{guests_.last_move(*guests_.domain(uuid))};
+    record = co_await ledger_.ask(ledger::abort_request(guest, move));
   }
+  co_return record;
 }
 
 Task<bool> DomainReconciler::take_back_if_held(proto::GuestDefinition definition,

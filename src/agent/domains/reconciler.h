@@ -46,7 +46,7 @@ class DomainReconciler {
   Task<Record> act_as_owner(proto::GuestRecord record);
   Task<Record> report_arrival(const proto::GuestRecord& record, move::ArrivalNote& arrival,
                               proto::ChangeGuest::Report::What what, std::string reason = "");
-  Task<> find_held_instance(const proto::GuestRecord& record);
+  Task<Record> find_held_instance(std::string guest, Record record);
   Task<bool> take_back_if_held(proto::GuestDefinition definition, InstanceId instance);
   Task<> find_arrival(const proto::GuestRecord& record);
   Task<std::optional<std::string>> end_if_never_ran(const proto::GuestRecord& record,
@@ -65,6 +65,7 @@ class DomainReconciler {
   Task<bool> was_stopped(const proto::GuestRecord& record);
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);
+  Task<> keep_only_definition(std::string uuid, proto::DomainNote note);
   Task<> note(const proto::GuestRecord& record, uint64_t instance);
 
   Libvirt& libvirt_;

@@ -52,12 +52,16 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
                                   const GuestRecord* record, const ledger::Self& self) {
   const bool same_life = record != nullptr && record->first_instance() == note.first_instance();
   if (same_life && record->owner() == self.host) return DefinitionFate::kWait;
+  const bool is_only = definition.has_lost_track ||
+                       (record != nullptr && record->only_definition().host() == self.host &&
+                        record->only_definition().first_instance() == note.first_instance());
   if (definition.active) {
     // Somebody has started it or moved it here, or else libvirt has not yet seen its process end.
     const bool runs_here = record != nullptr && record->also_runs_on() == self.host;
-    const bool has_left = same_life || definition.is_leftover;
+    const bool has_left = same_life || definition.is_leftover || is_only;
     return has_left && !runs_here ? DefinitionFate::kWait : DefinitionFate::kRelease;
   }
+  if (is_only && definition.exists) return DefinitionFate::kKeep;
   if (same_life && record->uncommitted().awaits_arrival()) return DefinitionFate::kWait;
   // What others have written is never deleted. They may have moved the domain back, and stopped it.
   const bool may_be_newest = definition.is_redefined || (same_life && !is_later(*record, note));

@@ -33,6 +33,7 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const proto::Guest
 
 enum class DefinitionFate {
   kWait,       // it stays guarded
+  kKeep,       // the same, and it is the only definition of a guest that runs elsewhere
   kRelease,    // it is none of Gangway's business any more
   kAutostart,  // the same, and libvirt would have started it but for the guard
   kDisarm,     // the same, but the domain may run elsewhere, so it loses its autostart
@@ -41,9 +42,11 @@ enum class DefinitionFate {
 
 // A definition of which this daemon has no instance.
 struct IdleDefinition {
-  bool active = false;        // by libvirt's word
-  bool is_leftover = false;   // by the ledger's: see proto::Leftover
-  bool is_redefined = false;  // the ledger is not known to have had this very definition
+  bool active = false;          // by libvirt's word
+  bool is_leftover = false;     // by the ledger's: see proto::Leftover
+  bool is_redefined = false;    // the ledger is not known to have had this very definition
+  bool exists = true;           // a transient domain leaves none
+  bool has_lost_track = false;  // the ledger has: see ledger::id_of_lost_track()
 };
 
 DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,

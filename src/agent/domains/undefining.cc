@@ -1,6 +1,9 @@
-// How the DomainReconciler replaces a definition, and removes that of a domain that has left.
+// How the DomainReconciler replaces a definition, and settles that of a domain that has left.
+#include <spdlog/spdlog.h>
+
 #include "agent/domains/reconciler.h"
 #include "agent/domains/rules.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::agent {
 namespace {
@@ -110,6 +113,70 @@ Task<> DomainReconciler::undefine(std::string guest, std::string uuid) {
       co_await libvirt_.run([&](DomainHost& host) { return host.undefine(uuid); });
   if (!kept.empty())
     notices_.add(guest, "undefined", "it has left this host; a copy is in " + kept);
+}
+
+Task<> DomainReconciler::settle_definition(std::string uuid, const Record& record) {
+  if (notes_.find(uuid) == nullptr) co_return;
+  const proto::DomainNote note = *notes_.find(uuid);
+  const std::string& guest = note.guest();
+  const uint64_t lost_track = ledger::id_of_lost_track(note.first_instance());
+  IdleDefinition definition;
+  if (!record || record->first_instance() != note.first_instance()) {
+    definition.is_leftover = co_await ledger_.unfenced().has_leftover(note.first_instance());
+    if (!definition.is_leftover && !note.given_up())
+      definition.has_lost_track = co_await ledger_.unfenced().has_leftover(lost_track);
+  }
+  definition.exists = false;
+  co_await libvirt_.run([&](DomainHost& host) {
+    for (const auto& domain : host.list()) {
+      definition.exists |= domain.uuid == uuid;
+      definition.active |= domain.uuid == uuid && domain.active;
+    }
+    definition.is_redefined = is_redefined(host, uuid, note);
+  });
+  const DefinitionFate fate =
+      fate_of_definition(definition, note, record ? &*record : nullptr, self_);
+  if (fate == DefinitionFate::kWait) co_return;
+  if (fate == DefinitionFate::kKeep) co_return co_await keep_only_definition(uuid, note);
+  if (fate == DefinitionFate::kUndefine) {
+    co_await undefine(guest, uuid);
+  } else if (fate == DefinitionFate::kDisarm && definition.exists) {
+    spdlog::warn("it may have been started elsewhere, so it has no autostart here now: guest={}",
+                 guest);
+    co_await libvirt_.run([&](DomainHost& host) { host.clear_autostart(uuid); });
+    if (definition.is_redefined && (definition.is_leftover || record)) {
+      notices_.add(guest, "kept",
+                   "this host's definition may be newer than the one that the guest has elsewhere. "
+                   "It stays here, without autostart; compare the two");
+    } else {
+      notices_.add(guest, "kept",
+                   "it is not started here, and has no autostart now, since the ledger cannot say "
+                   "that it runs nowhere else. If it does not, start it with virsh");
+    }
+  }
+  // Others may have started it again. If it may run elsewhere, that start is out of date.
+  co_await notes_.erase(uuid,
+                        fate == DefinitionFate::kRelease || fate == DefinitionFate::kAutostart);
+  unlisted_.on_note_erased(uuid);
+  // If this fails, the store only keeps a few bytes for nothing.
+  if (!note.given_up())
+    spawn("tidying the store", ledger_.unfenced().remove_leftover(note.first_instance()));
+  if (definition.has_lost_track)
+    spawn("tidying the store", ledger_.unfenced().remove_leftover(lost_track));
+  if (!record && note.boot_id() != self_.boot_id)
+    spawn("tidying the store", ledger_.unfenced().remove_leftover(ledger::id_of_deletion(uuid)));
+  if (fate != DefinitionFate::kAutostart) co_return;
+  co_await libvirt_.run([&](DomainHost& host) { host.start_if_autostart(uuid); });
+}
+
+Task<> DomainReconciler::keep_only_definition(std::string uuid, proto::DomainNote note) {
+  if (note.is_only_definition()) co_return;
+  notices_.add(note.guest(), "kept",
+               "it was migrated on before its destination had defined it. Its definition stays "
+               "here, and cannot be started, until Gangway has seen the guest stop, or defined "
+               "where it runs");
+  note.set_is_only_definition(true);
+  co_await notes_.write(uuid, note, DomainNotes::Permit::kWithdraw);
 }
 
 }  // namespace gangway::agent

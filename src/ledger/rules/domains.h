@@ -30,6 +30,10 @@ std::string leftover_name(std::string_view host, uint64_t first_instance);
 uint64_t id_of_deletion(std::string_view uuid);
 Effect with_note_of_deletion(Effect deletion, const proto::GuestRecord& guest);
 
+// For a record with an `only_definition` that goes although its domain may still run, such as
+// outside the cluster. A proto::Leftover with this id tells that host to keep its guard.
+inline uint64_t id_of_lost_track(uint64_t first_instance) { return ~first_instance; }
+
 // `guest` is null if there is no record. Throws like apply().
 Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change,
                const RequestContext& in);

@@ -3,8 +3,6 @@ at its destination, and the source's run_dir is emptied. The next daemon must en
 With `control`, run_dir stays.
 """
 
-# Open: the guest has no record, and the id of its move was in run_dir.
-
 import sys
 
 from harness import wait_for

@@ -151,5 +151,15 @@ TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
   }
 }
 
+TEST(IdleDefinitions, TheOnlyOneOfAGuestThatRunsElsewhereStaysGuarded) {
+  constexpr char kKept[] =
+      "owner: 'b' first_instance: 9 only_definition { host: 'a' first_instance: 1 }";
+  EXPECT_EQ(idle_fate(kKept), DefinitionFate::kKeep);
+  EXPECT_EQ(idle_fate(nullptr, "", {.has_lost_track = true}), DefinitionFate::kKeep);
+  EXPECT_EQ(idle_fate(kKept, "", {.active = true}), DefinitionFate::kWait);
+  EXPECT_EQ(idle_fate(kKept, "", {.exists = false}), DefinitionFate::kDisarm);
+  EXPECT_EQ(idle_fate(kKept, "first_instance: 2"), DefinitionFate::kDisarm);
+}
+
 }  // namespace
 }  // namespace gangway::agent

@@ -4,6 +4,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "ledger/rules/restarts.h"
+#include "proto/domains.pb.h"
 #include "support/scratch.h"
 
 namespace gangway::ledger {
@@ -206,6 +207,28 @@ TEST(Domains, WhatAHostMayStoreIsCheckedAndBounded) {
   }
   const RequestContext full{.caller = "a", .caller_boot_id = "boot", .caller_guests = 5000};
   EXPECT_THAT([&] { take_up(nullptr, request(), full); }, Fails(Error::kNoRoom, "already"));
+}
+
+TEST(Domains, ThatLeaveAsTheyArriveKeepTheirSourcesDefinitionUntilAnotherHostHasOne) {
+  const GuestRecord arriving = on_a("uncommitted { awaits_arrival: true move { source: 's' } }");
+  const auto gone =
+      with(ChangeGuest(), "report { what: GONE instance: 1 boot_id: 'boot' was_migrated: true }");
+  const GuestRecord left = *by("a", &arriving, gone).guest;
+  EXPECT_EQ(left.only_definition().host(), "s");
+  EXPECT_EQ(give_up_domain(left, "no host runs it", 0).new_leftover,
+            leftover_name("s", id_of_lost_track(1)));
+
+  const Effect transient = by("b", &left, request("previous_instance: 2"));
+  EXPECT_EQ(transient.guest->only_definition().first_instance(), 1);
+  EXPECT_EQ(transient.new_leftover, "");
+  EXPECT_EQ(leave_owner(*transient.guest, false, {.caller = "b"}).new_leftover, "");
+
+  ChangeGuest change = request("previous_instance: 2 previous_digest: 7");
+  change.mutable_take_up()->set_saved(
+      with(proto::SavedDomain(), "persistent: true").SerializeAsString());
+  const Effect defined = by("b", &*transient.guest, change);
+  EXPECT_FALSE(defined.guest->has_only_definition());
+  EXPECT_EQ(defined.new_leftover, leftover_name("s", 1));
 }
 
 }  // namespace

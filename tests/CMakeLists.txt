@@ -13,6 +13,7 @@ string(JOIN : long_tests
        DrainTest.AGuestWhosePauseCannotFit*
        DrainTest.OverrunsWhileHostsComeAndGo*
        DrainTest.RetriesElsewhere*
+       Etcd.ALoadDoesNotTake*
        MissingAnswersTest.QuestionsAboutLostDomains*
        Handover.EveryInterleavingOfADomainsTwoMovesAndACrash
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes

@@ -8,6 +8,7 @@
 
 #include "etcd/checksum.h"
 #include "etcd/gateway.h"
+#include "etcd/witnesses.h"
 
 namespace gangway::etcd {
 namespace {
@@ -21,7 +22,6 @@ constexpr int kEntriesInPage = 4000;
 constexpr int kLargeEntriesInPage = 200;
 constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kRangePath = "/v3/kv/range";
-constexpr Duration kSlowForPage = 2s;
 constexpr Duration kPageTimeout = 20s;
 
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
@@ -90,38 +90,27 @@ Outcome outcome_of(const Transaction& transaction, const Json& reply) {
   return outcome;
 }
 
-using AskForPage = std::function<Task<Json>(std::string request)>;
-
-AskForPage pages_from(Gateway& member) {
-  return [&member](std::string request) {
-    return member.call(kRangePath, std::move(request), now() + kPageTimeout);
-  };
+Task<Page> read_page(Gateway& member, std::string request, Time deadline) {
+  const Json reply = co_await member.call(kRangePath, std::move(request), deadline);
+  Page page;
+  for (const Json& pair : part_of(reply, "kvs")) page.entries.push_back(entry_from(pair));
+  page.more = reply.value("more", false) && !page.entries.empty();
+  co_return page;
 }
 
-Task<> read_range(AskForPage ask, Json request, std::function<void(Entry)> visit) {
+Task<> read_range(std::function<Task<Page>(std::string request)> ask, Json request,
+                  std::function<void(Entry)> visit) {
   for (bool more = true; more;) {
-    const Json reply = co_await ask(request.dump());
-    const Json& pairs = part_of(reply, "kvs");
-    for (const Json& pair : pairs) visit(entry_from(pair));
-    more = reply.value("more", false) && !pairs.empty();
-    if (more) request["key"] = encode(bytes_in(pairs.back(), "key") + '\0');
+    Page page = co_await ask(request.dump());
+    more = page.more;
+    if (more) request["key"] = encode(page.entries.back().key + '\0');
+    for (Entry& entry : page.entries) visit(std::move(entry));
   }
 }
 
 Json range_of(std::string_view first, std::string_view end, int limit, Revision revision) {
   return {
       {"key", first}, {"range_end", end}, {"limit", limit}, {"revision", std::to_string(revision)}};
-}
-
-Task<std::vector<Entry>> read_small_entries(AskForPage ask, Revision revision) {
-  std::vector<Entry> entries;
-  const auto keep = [&](Entry entry) { entries.push_back(std::move(entry)); };
-  co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), keep);
-  co_return entries;
-}
-
-size_t damage_in(const std::vector<Entry>& entries) {
-  return std::ranges::count(entries, true, &Entry::damaged);
 }
 
 size_t damage_in(const Outcome& outcome) {
@@ -131,13 +120,12 @@ size_t damage_in(const Outcome& outcome) {
 // Asks each member in turn, after one has given a damaged record. The whole answer is replaced,
 // since a member with a damaged key serves an older version under the right one. A record counts as
 // damaged only if a majority has answered, and none of them with a better answer.
-template <typename Answer>
-Task<Answer> least_damaged(const std::vector<std::unique_ptr<Gateway>>& members,
-                           std::function<Task<Answer>(Gateway&)> ask) {
-  std::optional<Answer> best;
+Task<Outcome> least_damaged(const std::vector<std::unique_ptr<Gateway>>& members,
+                            std::function<Task<Outcome>(Gateway&)> ask) {
+  std::optional<Outcome> best;
   size_t answers = 0;
   for (const auto& member : members) {
-    Answer answer;
+    Outcome answer;
     if (co_await try_await(ask(*member), answer)) continue;
     if (damage_in(answer) == 0) co_return answer;
     spdlog::error("the store's member {} has a record that fails its checksum", member->name());
@@ -196,8 +184,9 @@ Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
 }  // namespace
 
 Client::Client(net::Credentials& credentials, const Members& members)
-    : watched_(position_of(credentials.identity().name, members)),
-      hedge_(members.size(), watched_) {
+    : own_(position_of(credentials.identity().name, members)),
+      watched_(own_),
+      hedge_(members.size(), own_) {
   for (const auto& [name, address] : members) {
     members_.push_back(std::make_unique<Gateway>(credentials, name, address));
   }
@@ -207,8 +196,7 @@ Client::~Client() = default;
 
 Task<Json> Client::call(std::string path, std::string request, Duration timeout) {
   for (const auto& member : members_) member->close_idle();
-  const Duration slow = path == kRangePath ? kSlowForPage : kSlow;
-  return hedge_.ask<Json>(slow, timeout, [this, path, request](size_t member, Time deadline) {
+  return hedge_.ask<Json>(kSlow, timeout, [this, path, request](size_t member, Time deadline) {
     return members_[member]->call(path, request, deadline);
   });
 }
@@ -238,7 +226,7 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   note_answer(part_of(reply, "header"));
   Outcome outcome = outcome_of(transaction, reply);
   if (damage_in(outcome) == 0) co_return outcome;
-  co_return co_await least_damaged<Outcome>(members_, [&](Gateway& member) -> Task<Outcome> {
+  co_return co_await least_damaged(members_, [&](Gateway& member) -> Task<Outcome> {
     const Time deadline = now() + timeout / static_cast<int>(members_.size());
     co_return outcome_of(transaction, co_await member.call(kTransactionPath, request, deadline));
   });
@@ -246,13 +234,23 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
 
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const Revision revision = (co_await transact({})).revision;
-  const auto any = [this](std::string request) { return call(kRangePath, request, kPageTimeout); };
-  std::vector<Entry> entries = co_await read_small_entries(any, revision);
-  if (damage_in(entries) > 0) {
-    entries = co_await least_damaged<std::vector<Entry>>(members_, [&](Gateway& member) {
-      return read_small_entries(pages_from(member), revision);
-    });
+  const Json list = co_await call("/v3/cluster/member/list", "{}");
+  const auto votes = [](const Json& member) { return !member.value("isLearner", false); };
+  // This host's own member is one of the two, so that only one copy crosses an uplink.
+  std::vector<size_t> order{own_};
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (const size_t next = (hedge_.preferred() + i) % members_.size(); next != own_)
+      order.push_back(next);
   }
+  Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
+  const auto ask = [&](const std::string& request) {
+    return witnesses.read([this, request](size_t member, Time deadline) {
+      return read_page(*members_[member], request, deadline);
+    });
+  };
+  std::vector<Entry> entries;
+  const auto keep = [&](Entry entry) { entries.push_back(std::move(entry)); };
+  co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), keep);
   page(std::move(entries));
   co_return revision;
 }
@@ -267,7 +265,9 @@ Task<Client::Summary> Client::summarise(std::string name, Revision revision) {
     crc.process_bytes(all.data(), all.size());
     summary.damaged += entry.damaged;
   };
-  const AskForPage ask = pages_from(**found);
+  const auto ask = [&](std::string request) {
+    return read_page(**found, std::move(request), now() + kPageTimeout);
+  };
   co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), add);
   co_await read_range(ask, range_of(kTilde, kFirstKey, kLargeEntriesInPage, revision), add);
   summary.checksum = crc.checksum();

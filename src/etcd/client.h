@@ -26,6 +26,7 @@ struct Entry {
   std::string value;
   Revision revision = 0;
   bool damaged = false;  // it fails its checksum, and `value` cannot be parsed (etcd/checksum.h)
+  bool operator==(const Entry&) const = default;
 };
 
 // If every key in `expect` is at its revision, makes the writes. Otherwise reads those keys.
@@ -66,6 +67,7 @@ class Client {
   // which are read one at a time, by a transaction that expects them to be absent.
   //
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
+  // Two members must agree on it (etcd/witnesses.h).
   Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
 
   // All that one member has at a revision, large values included. Sound members agree on it.
@@ -111,6 +113,7 @@ class Client {
   Task<> find_leader();
 
   std::vector<std::unique_ptr<Gateway>> members_;
+  size_t own_ = 0;  // or the first, if none bears the certificate's name
   size_t watched_;
   Hedge hedge_;
   MemberHealth leader_;  // as last found

@@ -4,7 +4,7 @@ the older version of that record from it, and keeps that. It later becomes the c
 With `guest` the bit is in a guest's key, and the store has compacted its history. With `control` no bit flips.
 """
 
-# Open: a load takes one member's word. This shows only if the load goes to the damaged one, which is rare.
+# Slow: client_test.cc forces the same case in seconds.
 # Breaks: G1, F1, E3, B3
 
 import json

@@ -92,6 +92,53 @@ TEST(Etcd, ReadsInPagesAndWatchesUntilCompacted) {
   });
 }
 
+// A supervisor replaces its member only while all others serve. So c0 stays damaged while c2 is
+// down.
+TEST(Etcd, ALoadDoesNotTakeTheWordOfAMemberWithAFlippedKey) {
+  StoreCluster cluster(3);
+  const std::string key = "/gangway/guests/web";
+  std::set<std::string> keys;
+  const auto load = [&]() -> Task<> {
+    Client& etcd = cluster.connect(0);  // which asks c0 first
+    co_await etcd.read_all([&](const std::vector<Entry>& page) {
+      for (const Entry& entry : page) keys.insert(entry.key);
+    });
+  };
+  const auto load_at_last = [&]() -> Task<> {
+    for (const Time deadline = now() + 120s; co_await try_await(load()) && now() < deadline;)
+      co_await sleep(100ms);
+  };
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.etcd().transact({.expect = {{key, 0}}, .writes = {{key, "runs"}}}, 60s);
+    auto& first =
+        StoreCluster::forever<Client>(cluster.credentials(0), Members{*cluster.members().begin()});
+    co_await first.transact({}, 60s);
+    co_await first.call("/v3/maintenance/defragment", "{}", 60s);  // so the key is in its file
+    cluster.kill(2);
+    co_await cluster.healthy(2);
+    co_await load_at_last();
+    EXPECT_TRUE(std::exchange(keys, {}).contains(key)) << "two sound members are enough";
+
+    cluster.kill(0);
+    cluster.wait_until_disk_is_unused(0);
+    const Path file = cluster.disk(0) / "store/etcd/member/snap/db";
+    std::string database = read_file(file);
+    for (size_t at = 0; (at = database.find(key)) != std::string::npos;) database[at] ^= '\x80';
+    replace_file(file, database);
+    cluster.start(0);
+    co_await cluster.healthy(2);
+    co_await first.transact({}, 60s);
+    const auto refusal = co_await try_await(load());  // one word stands against another
+    EXPECT_TRUE(refusal || keys.contains(key));
+
+    cluster.start(2);
+    keys.clear();
+    co_await load_at_last();
+    EXPECT_TRUE(keys.contains(key));
+  });
+}
+
 TEST(Etcd, AdmitsOnlyControlHosts) {
   StoreCluster cluster(1);
   run([&]() -> Task<> {

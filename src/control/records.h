@@ -13,8 +13,6 @@ namespace gangway::control {
 using Names = std::set<std::string>;
 
 constexpr std::string_view kUnreachableRacks = "racks";
-constexpr std::string_view kFormerStore = "store";
-constexpr std::string_view kLatestMark = "latest";
 
 // The records that have changed since the last step.
 struct Changes {
@@ -37,8 +35,6 @@ class Records {
   ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
                                                            "silences"};  // only kUnreachableRacks
   ledger::Table<proto::ControlSettings> settings{ledger.cache, "settings"};  // by control host
-  // Only kFormerStore and kLatestMark: see requests/accepted_store.h.
-  ledger::Table<proto::StoreMark> former{ledger.cache, "former"};
   ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
 

@@ -3,22 +3,19 @@
 namespace gangway::control {
 namespace {
 
+using ledger::kFormerStore;
+using ledger::kLatestMark;
+
+bool is_later(const proto::StoreMark& a, const proto::StoreMark& b) {
+  return std::pair(a.losses(), a.revision()) > std::pair(b.losses(), b.revision());
+}
+
 proto::StoreMark latest_disputed(const ledger::Ledger& ledger) {
   proto::StoreMark latest;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
-    if (dispute.record.mark().revision() > latest.revision()) latest = dispute.record.mark();
+    if (is_later(dispute.record.mark(), latest)) latest = dispute.record.mark();
   }
   return latest;
-}
-
-// Whether a host that has followed this store since the last acceptance disputes it. A restored
-// store counts the same revisions again, so the marks of two losses cannot be compared.
-bool is_new_loss(const ledger::Ledger& ledger) {
-  return std::ranges::any_of(ledger.disputes.all(), [&](const auto& entry) {
-    const proto::DisputeRecord& dispute = entry.second.record;
-    return dispute.has_mark() && !dispute.accepted() && !dispute.was_silent() &&
-           ledger.hosts.find(entry.first) != nullptr;
-  });
 }
 
 // It shows that hosts were missing, whatever an administrator has said.
@@ -49,7 +46,7 @@ Task<> mark_stale_starts(ClusterView& cluster, std::string host) {
 }
 
 Task<uint64_t> await_former_hosts(ClusterView& cluster) {
-  const auto& former = cluster.records.former;
+  const auto& former = cluster.ledger.former;
   uint64_t hosts = 0;
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     former.require_readable(std::string(kLatestMark));
@@ -57,12 +54,13 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
     proto::StoreMark latest = latest_disputed(cluster.ledger);
     hosts = known != nullptr ? known->hosts() : 0;
     if (latest.hosts() == 0) return {};  // there is none, or an earlier release has written it
-    const bool is_same_loss =
-        known != nullptr && known->store() == latest.store() && !is_new_loss(cluster.ledger);
-    // A host that was off may bring an older mark.
-    if (is_same_loss && latest.revision() <= known->revision()) latest = *known;
+    const bool is_new_loss =
+        known == nullptr || latest.losses() > known->losses() ||
+        (latest.losses() == known->losses() && latest.store() != known->store());
+    // A host that was off may bring an older mark, even one of an earlier loss.
+    if (!is_new_loss && !is_later(latest, *known)) latest = *known;
     former.renew(transaction, kLatestMark, latest);
-    if (!is_same_loss || latest.hosts() != hosts || has_unknown_host_come(cluster.ledger))
+    if (is_new_loss || latest.hosts() != hosts || has_unknown_host_come(cluster.ledger))
       former.renew(transaction, kFormerStore, latest);
     hosts = latest.hosts();
     return {};
@@ -71,7 +69,7 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
 }
 
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event) {
-  const auto& former = cluster.records.former;
+  const auto& former = cluster.ledger.former;
   co_await cluster.term.change([&](etcd::Transaction& transaction) {
     if (former.find(kFormerStore) != nullptr ||
         former.unreadable().contains(std::string(kFormerStore))) {
@@ -83,11 +81,7 @@ Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event) {
 }
 
 std::string why_former_hosts_are_awaited(const Records& records) {
-  const proto::StoreMark* former = records.former.find(kFormerStore);
-  if (!records.former.unreadable().contains(std::string(kFormerStore)) &&
-      (former == nullptr || former->hosts() == records.ledger.hosts_digest())) {
-    return "";
-  }
+  if (!records.ledger.awaits_former_hosts()) return "";
   return "the store that was lost had other hosts than this one, and one may stand there; start "
          "every host's daemon, or see `gangway store accept --help`";
 }

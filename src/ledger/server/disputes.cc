@@ -56,7 +56,11 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
                             const proto::StoreMark& mark) {
   proto::StoreStamp stamp;
   *stamp.mutable_latest() = ledger.lineage.latest();
-  stamp.mutable_latest()->set_hosts(ledger.hosts_digest());
+  // If this store is lost too, the next must not be content with the hosts that this one has.
+  const uint64_t hosts = ledger.hosts_digest();
+  stamp.mutable_latest()->set_hosts(ledger.awaits_former_hosts() ? ~hosts : hosts);
+  const proto::StoreMark* lost = ledger.former.find(kLatestMark);
+  stamp.mutable_latest()->set_losses(std::max(mark.losses(), lost ? lost->losses() + 1 : 0));
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
   const bool too_early =
       mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));

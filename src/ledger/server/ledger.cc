@@ -55,6 +55,12 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   });
 }
 
+bool Ledger::awaits_former_hosts() const {
+  const proto::StoreMark* lost = former.find(kFormerStore);
+  return former.unreadable().contains(kFormerStore) ||
+         (lost != nullptr && lost->hosts() != hosts_digest_);
+}
+
 int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }
 
 const std::set<std::string>& Ledger::guests_of(std::string_view host) const {

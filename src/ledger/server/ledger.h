@@ -15,6 +15,9 @@ namespace gangway::ledger {
 // The revision at which a coordinator was elected. Later coordinators have greater terms.
 enum class Term : Revision {};
 
+constexpr std::string_view kFormerStore = "store";
+constexpr std::string_view kLatestMark = "latest";
+
 // A move's name in Ledger::moves, logs and reports: its id as 16 hexadecimal digits.
 std::string move_name(uint64_t id);
 
@@ -51,12 +54,16 @@ class Ledger {
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
+  // Only kFormerStore and kLatestMark: see control/requests/accepted_store.h.
+  Table<proto::StoreMark> former{cache, "former"};
 
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
   // A number that two stores have in common only if the same hosts are registered in both.
   uint64_t hosts_digest() const { return hosts_digest_; }
+  // Whether the store that this one was accepted for had other hosts, which are still awaited.
+  bool awaits_former_hosts() const;
 
   // The keys in `moves` of those that are winding down (see is_winding_down()).
   const std::set<std::string>& winding_down() const { return winding_down_; }

@@ -3,7 +3,7 @@ second acceptance, so no place is safe. The host that was off returns, and the a
 FIRST lost store, whose revisions went higher. The wait must stay. With `control` they did not go higher.
 """
 
-# Open: marks of two losses are compared by their revisions.
+# Slow: accepted_store_test.cc has the same case in a second.
 
 # Breaks: E1, G2
 

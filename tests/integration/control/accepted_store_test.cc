@@ -1,0 +1,105 @@
+// No mark ends the wait for a lost store's hosts, unless it is of a later moment.
+#include "control/requests/accepted_store.h"
+
+#include "fixture.h"
+#include "ledger/server/disputes.h"
+
+namespace gangway::control {
+namespace {
+
+// The hosts of r9 are only records, so nothing but the test changes their disputes.
+class AcceptedStoreTest : public CoordinatorTest {
+ protected:
+  static constexpr uint64_t kWithOneMore = 77;  // a digest of hosts
+
+  ledger::Ledger& ledger() { return control_->ledger; }
+  Task<> put(std::string key, std::string value) {
+    co_await store_.put(std::move(key), std::move(value));
+    co_await coordinator().catch_up();
+  }
+  Task<> add_hosts() {
+    for (const std::string name : {"r9-h01", "r9-h02"}) {
+      proto::HostRecord host;
+      host.set_name(name);
+      host.set_rack("r9");
+      co_await put(ledger().hosts.key(name), host.SerializeAsString());
+    }
+  }
+
+  // What a host would keep of this store, if that went on until `revision` and were then lost.
+  proto::StoreMark mark_at(etcd::Revision revision) {
+    proto::StoreMark mark = ledger::stamp_for(ledger(), "any", {}).latest();
+    mark.set_revision(revision);
+    return mark;
+  }
+  Task<> dispute(std::string host, proto::StoreMark mark, bool was_silent = false) {
+    proto::DisputeRecord record;
+    *record.mutable_mark() = mark;
+    record.set_was_silent(was_silent);
+    co_await put(ledger().disputes.key(host), record.SerializeAsString());
+  }
+  // The hosts then follow the store, which ends their disputes.
+  Task<> accept() {
+    api::AcceptStore request;
+    request.set_store_id(fmt::format("{:016x}", ledger().lineage.latest().store()));
+    const api::AcceptedStore accepted = co_await cluster_api().accept_store(request, "ada");
+    for (const std::string& host : accepted.hosts()) {
+      const etcd::Transaction erase{.writes = {{ledger().disputes.key(host), std::nullopt}}};
+      co_await store_.etcd().transact(erase, 60s);
+    }
+    co_await coordinator().catch_up();
+  }
+  // Returns the mark of a store that had a host which this one lacks.
+  proto::StoreMark mark_with_one_more(etcd::Revision revision) {
+    proto::StoreMark mark = mark_at(revision);
+    mark.set_hosts(kWithOneMore);
+    return mark;
+  }
+  bool waits() { return !why_former_hosts_are_awaited(coordinator().records()).empty(); }
+};
+
+TEST_F(AcceptedStoreTest, AMarkOfAnEarlierLossDoesNotEndTheWait) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    const proto::StoreMark first = mark_at(9000);
+    co_await dispute("r9-h01", first);
+    co_await accept();
+    EXPECT_FALSE(waits());
+
+    // The host that was off through both losses disputes the second with the others, and later.
+    co_await dispute("r9-h01", mark_with_one_more(5000));
+    for (int acceptance = 0; acceptance < 2; ++acceptance) {
+      co_await dispute("r9-h02", first, /*was_silent=*/true);
+      co_await accept();
+      EXPECT_TRUE(waits()) << acceptance;
+    }
+  });
+}
+
+TEST_F(AcceptedStoreTest, ASecondLossDoesNotEndTheWaitOfTheFirst) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    co_await dispute("r9-h01", mark_with_one_more(9000));
+    co_await accept();
+    EXPECT_TRUE(waits());
+    co_await dispute("r9-h01", mark_at(9500));
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
+// The first try got as far as r9-h01, so only the host with the older mark still disputes.
+TEST_F(AcceptedStoreTest, AnAcceptanceThatWasInterruptedKeepsTheLatestMark) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    const proto::StoreMark older = mark_at(8000);
+    co_await dispute("r9-h01", mark_with_one_more(9000));
+    co_await accept();
+    co_await dispute("r9-h02", older);
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -161,6 +161,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
         request.taken[host].memory += guest.definition().memory_bytes();
         request.taken[host].groups.insert(guest.definition().group());
       }
+      const double disk = survey.content(guest.definition())->disk_bytes();
+      for (const std::string& host : Names(hosts.begin(), hosts.end())) {
+        request.taken[host].disk += disk;
+        for (const std::string& mirror : cluster.mirrors_of(host, drain.gang().copies()))
+          request.taken[mirror].disk += disk;
+      }
     }
   }
   Plan plan = co_await make_plan(cluster, survey, std::move(request));

@@ -122,11 +122,12 @@ class Planner {
       if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
       const Candidate& room = candidates_[host];
       hosts_.add(host);
-      problem_.hosts.push_back({.rack = rack,
-                                .free_memory = room.free_memory,
-                                .free_disk = cluster_.free_disk(host),
-                                .groups = room.groups,
-                                .bytes_per_second = speed_of(host)});
+      problem_.hosts.push_back(
+          {.rack = rack,
+           .free_memory = room.free_memory,
+           .free_disk = cluster_.free_disk(host) + value_at(request_.taken, host).disk,
+           .groups = room.groups,
+           .bytes_per_second = speed_of(host)});
     }
     for (int host = first; host < std::ssize(problem_.hosts); ++host) {
       for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {

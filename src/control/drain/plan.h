@@ -23,6 +23,7 @@ struct PlanRequest {
   };
   struct Taken {  // by the orders and open moves of waiting guests, which only a dry run has
     uint64_t memory = 0;
+    double disk = 0;
     Names groups;
   };
   proto::DrainRecord drain;

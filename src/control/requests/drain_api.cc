@@ -207,9 +207,14 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     proto::DrainRecord drain = reconciler->record_of(request.id());
+    const uint64_t old_cap = drain.cap_bits_per_second();
     const std::string done = apply_update(drain, request);
-    if (!done.empty() && request.action() == api::UpdateDrain::SET_CAP)
-      Reserves(records_).check(drain);
+    const Reserves reserves(records_);
+    if (drain.cap_bits_per_second() != old_cap) reserves.check(drain);
+    // The racks that it copies replicas between have its cap too. Raising that only helps them.
+    for (const std::string& rack : value_at(reconciler->cluster.replica_racks, request.id())) {
+      if (drain.cap_bits_per_second() < old_cap) reserves.check(rack, drain.cap_bits_per_second());
+    }
     if (!done.empty()) {
       ledger_.drains.put(transaction, request.id(), ledger_.drains.revision(request.id()), drain);
     }

@@ -4,7 +4,7 @@ and would slow every drain to one move a second. Either that is refused, or r03 
 With `control`, the drain has that cap from the start.
 """
 
-# Open: a lowered cap is checked only for the drained racks and the named ones.
+# Slow: answers_test.cc has the same case in a second.
 
 import sys
 

@@ -1,6 +1,7 @@
 // Requests that once succeeded without doing what they said, or that went by a damaged record.
 #include <gmock/gmock.h>
 
+#include "control/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -59,6 +60,46 @@ TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
     EXPECT_EQ((co_await start(same)).id(), open.id());
     racks_->hold_moves = false;
     co_await finish(open);
+  });
+}
+
+TEST_F(AnswersTest, ACapIsNotLoweredBelowWhatAReplicasRackCanKeep) {
+  test([&]() -> Task<> {
+    proto::ControlSettings control;
+    control.set_rack("r3");
+    co_await store_.put(coordinator().records().settings.key("other"), control.SerializeAsString());
+    co_await coordinator().catch_up();
+    const api::Drain open = co_await start_held(request("r1-h01", "r2"));
+    const auto set_cap = [&](uint64_t cap) {
+      api::UpdateDrain update;
+      update.set_id(open.id());
+      update.set_action(api::UpdateDrain::SET_CAP);
+      update.set_cap_bits_per_second(cap);
+      return failure_of(drain_api().update_drain(update, "ada"));
+    };
+    EXPECT_EQ(co_await set_cap(2'000'000), std::nullopt);
+    coordinator().reconciler()->cluster.replica_racks[open.id()].insert("r3");
+    EXPECT_EQ(co_await set_cap(3'000'000), std::nullopt) << "it can always be raised";
+    EXPECT_EQ(co_await set_cap(kDefaultCap), std::nullopt);
+    EXPECT_EQ(co_await set_cap(2'000'000), Error::kInvalid);
+    EXPECT_EQ(co_await set_cap(20'000'000), std::nullopt);
+  });
+}
+
+TEST_F(AnswersTest, ADryRunDoesNotCountTheDiskOfAMovingGuestTwice) {
+  test([&]() -> Task<> {
+    // An image takes 9.6 to 13.8 MiB on both of these hosts, so four fit and eight do not.
+    co_await cordon("r2-h03");
+    const auto& racks = coordinator().reconciler()->cluster.racks;
+    for (const auto* host : {"r2-h01", "r2-h02"}) {
+      racks_->set_disk(host, 80 * kMiB);
+      co_await eventually([&] { return racks.health(host).disk_free == 80 * kMiB; });
+    }
+    co_await start_held(request("r1-h01", "r2"));
+    co_await eventually([&] { return racks_->moving() == 4; });
+    const api::Plan plan = co_await drain_api().plan_drain(request("r1-h01", "r2"));
+    EXPECT_EQ(plan.moves_size(), 4);
+    for (const auto& move : plan.moves()) EXPECT_EQ(move.refused(), "");
   });
 }
 

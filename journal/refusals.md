@@ -16,10 +16,12 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | a `before_move` hook that is missing or not executable | `MoveHooks::before_move` | looks for the program |
 | an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |
 
-These are not foretold. `tests/defects/answers/dry_run_misses_*.py` show the first, the second and the last.
+These are not foretold. `tests/defects/answers/dry_run_misses_*.py` show the first two.
 
 - **The veto of `before_move`.** The hook may act, and a dry run must not. An existing hook would ignore a variable that told it not to, and a second, harmless hook would not bind the first. This is the only one that a drain refuses at once.
-- **Copies that differ only outside the sample.** Each host of the cluster would have to read each image in full. The move compares all of it, and the drain tries other hosts.
+  No fix is possible: a hook is any program, and one that takes a ticket from a service, and vetoes if there is none, answers only by taking it. A dry run that ran it would change the drain's outcome.
+- **Copies that differ only outside the sample.** Whatever reads less than all of both copies misses some difference. Reading all would change nothing, so it is possible, but it was not built:
+  each host of the cluster would read each image in full, for minutes, while a question to a host is given seconds. The move compares all of it, and the drain tries other hosts.
 - **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks. `gangway doctor --trial` tries a plain domain.
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
-- Needs of this kind that do not fit into a domain's record, from about 25 disks with long paths on.
+- Needs about base images and other files that a domain only reads, if they take over 2 KiB in a record that is large already. Those about [the files that it writes](bugs/dry-run-misses-a-disk-among-many.md) always fit.

@@ -62,7 +62,7 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       const proto::GuestRecord* guest = records_.ledger.guests.find(guests.back());
       if (guest == nullptr || !guest->definition().has_libvirt()) continue;
       const proto::LibvirtDomain& domain = guest->definition().libvirt();
-      std::vector<std::string> needs(domain.needs().begin(), domain.needs().end());
+      std::vector<std::string> needs = ledger::needs_to_ask(domain);
       needs.push_back(fmt::format("name {} {}", ledger::alias_of(domain.uuid()), domain.name()));
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());

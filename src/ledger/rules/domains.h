@@ -65,4 +65,8 @@ inline bool is_trial(const proto::GuestDefinition& guest) {
 // Whether a need is for a CPU. Those are costly to answer, so a domain may have only one.
 bool is_cpu(const std::string& need);
 
+// What a host is asked before a domain is sent to it. These are the domain's needs, in which
+// "alone MARK *" stands for one "alone MARK write PATH" for each need "write PATH".
+std::vector<std::string> needs_to_ask(const proto::LibvirtDomain& domain);
+
 }  // namespace gangway::ledger

@@ -231,5 +231,12 @@ TEST(Domains, ThatLeaveAsTheyArriveKeepTheirSourcesDefinitionUntilAnotherHostHas
   EXPECT_EQ(defined.new_leftover, leftover_name("s", 1));
 }
 
+TEST(Domains, AWildcardIsAskedForEachFileThatIsWritten) {
+  const auto domain = with(proto::LibvirtDomain(),
+                           "needs: ['write /a', 'read /b', 'alone 7 read /c *', 'alone 7 *']");
+  EXPECT_THAT(needs_to_ask(domain),
+              testing::ElementsAre("write /a", "read /b", "alone 7 read /c *", "alone 7 write /a"));
+}
+
 }  // namespace
 }  // namespace gangway::ledger

@@ -12,6 +12,9 @@ namespace gangway::guest::libvirt {
 namespace {
 
 constexpr size_t kMaxRecordBytes = 6 * kKiB;  // the ledger takes more, but every host is sent these
+constexpr size_t kLeastRoom = 2 * kKiB;
+constexpr size_t kLastRoom = 16 * kKiB;  // well short of what the ledger refuses
+constexpr size_t kBytesBesideNeed = 4;
 constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
 
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its
@@ -70,8 +73,19 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
     if (const std::string sample = sample_of(path); !sample.empty())
       needs.insert(fmt::format("content {}/{} {}", identity, sample, path.string()));
   }
+  size_t bytes = domain.ByteSizeLong();
+  for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;
+  if (bytes >= kMaxRecordBytes) {
+    const std::string alone = fmt::format("alone {} ", mark_of(domain.uuid()));
+    for (const std::string& need : domain.needs()) {
+      if (need.starts_with("write ")) needs.erase(alone + need);
+    }
+    domain.add_needs(alone + "*");
+  }
+  // The rest has some room even in a large record, since few of many disks have a base image.
+  const size_t limit = std::clamp(domain.ByteSizeLong() + kLeastRoom, kMaxRecordBytes, kLastRoom);
   for (const std::string& need : needs) {
-    if (domain.ByteSizeLong() + need.size() < kMaxRecordBytes) domain.add_needs(need);
+    if (domain.ByteSizeLong() + need.size() < limit) domain.add_needs(need);
   }
 }
 

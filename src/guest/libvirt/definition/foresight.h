@@ -2,6 +2,7 @@
 // know it too. A move still checks all of it for itself.
 //
 //   alone MARK USE       no other domain of the host stands in the way of that use (neighbours.h)
+//   alone MARK *         the same for every file that it writes. The coordinator spells that out
 //   medium PATH          a file of the distribution's firmware may be its disk or its kernel
 //   content SAMPLE PATH  a file that it only reads has the same content, as far as a sample shows
 //

@@ -2,7 +2,7 @@
 Cause: cap. State: partly fixed.
 
 **Found by.** The simulator, run by a developer.
-**How it showed.** By reading; it was a limit of `docs/cap.md`. No run of the lab or the simulator has shown it.
+**How it showed.** By reading; it was a limit of `docs/cap.md`.
 
 **What caused it.** Overdue bytes are charged in advance, but a connection that was stuck went on telling the leader that had failed. A new leader ignored reports about grants that it had not given.
 
@@ -11,7 +11,7 @@ A sender that is cut off can tell nobody. So a leader never has more than half o
 
 **Its cost.** After each change of leader, the rack's uplink runs at half its cap for 3.25 s, with the default `failure_timeout`. Stuck connections stop an uplink when they hold half of a second's budget, where it took all of it.
 
-**What is left.** A connection outlives that time if its peer is still heard, on another lane or by its kernel's acknowledgements. If its sender also cannot reach the new leader all that while, its bytes can pass the cap. That has no test.
+**What is left.** A connection outlives that time if its peer is still heard, on another lane or by its kernel's acknowledgements. If its sender also cannot reach the new leader all that while, its bytes can pass the cap. The coordinator aborts such a sender's moves within a second, which closes their connections. So the receivers must be cut off from the store too. The lab then counted 1.09 times the cap.
 Closing such a connection early would turn a crowded link into a failure, with resends. That was not built.
 
-**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`, `UplinkTest.NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders`
+**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`, `UplinkTest.NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders`; for what is left, `tests/defects/cap/stuck_bytes_pass_a_new_leaders_cap.py`

@@ -15,9 +15,12 @@ from test_held_copies import empty_run_dir
 def case(lab, fleet):
     guest = Guest(fleet, "web")
     links = lambda: [each.name for each in lab.layout.guests.glob(".gangway-*")]
+    status = lab.layout.host(A).libvirt_run / "libvirt/qemu/web.xml"
     with drain_held(lab, "web", "stopping"):
-        assert links()
+        assert links() and "migration out" in status.read_text()
         lab.command("strike", "kill", A)
+    # libvirtd 9.0 can crash if a domain is destroyed while it ends the job of a client that has gone.
+    wait_for(lambda: "migration out" not in status.read_text())
     guest.domain.destroy()
     if "control" not in sys.argv:
         empty_run_dir(lab, A)

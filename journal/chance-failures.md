@@ -76,7 +76,7 @@ Only the first of these was seen to fail. The others were found by reading.
 | scripts | cause | cure |
 |---|---|---|
 | `virsh migrate` after a cancelled drain | "Another migration job is already running". The source's daemon begins one more job after its quiet stop, before it ends the move. The script saw the 10 to 40 ms between the two jobs | `await_end_of_abort()` waits until that daemon has logged the end of each move |
-| twelve that restore a backup | A mark that appears after its file was removed may be a second old, and is not yet synced when its host loses power. Two scripts took the hosts that were live just then | `await_marks()` waits for a revision, on named hosts, and syncs it |
+| twelve that restore a backup | A mark that appears after its file was removed may be a second old, and is not yet synced when its host loses power. Three scripts took the hosts that were live just then | `await_marks()` waits for a revision, on named hosts, and syncs it |
 | eight that publish a label and then cut the power | A publication of over 0.1 s leaves a mark beside the disks for a moment, which rightly forbids a restart | `publish_label()` waits until it has gone |
 | four that suspend a domain while libvirtd fails | `vm list` may say `suspended` of the moment before libvirtd resumed it | Within the same 10 s they also wait for the end of the move and of its hold |
 | `all_live()`, and five scripts | They parsed stdout and stderr together. After 3 s `gangway` says there that it waits for a coordinator | `json_in()` |
@@ -100,3 +100,7 @@ Only the first of these was seen to fail. The others were found by reading the t
 | a change that is marked beside the disks; an empty store | A mark is removed, and a line is logged, a little after the list has changed | They wait for those |
 | a guest for a host that is off | A rack that has lost its leader may have no live host for a moment | It waits until only that host is silent |
 | the observer of a domain | Process ids come round in half a minute, so a killed copy could seem to run again | A process that has ended stays so |
+
+All 136 were then run while their daemons and libvirtd were stopped at random, one at a time, for up to 0.7 s. One failed: `renamed_hosts_delete_their_replicas`.
+An old name still counted as live when the first new one did, so the image was given to the new names. With the old names back, it was out of reach.
+Both scripts that rename a rack now wait until no old name is live. Gangway itself still does not find an image that the store has under a host's former name.

@@ -30,6 +30,10 @@ def case():
 
         def restart_as(names):
             lab.command("strike", "kill", B), lab.command("strike", "kill", B2)
+            # While a holder still counts as live, its image would be given to the new names.
+            wait_for(
+                lambda: not any(h["live"] for h in ask(lab, "host", "list") if h["rack"] == "r02")
+            )
             for host, name in zip((B, B2), names):
                 config, folder = tomllib.loads(originals[host]), lab.layout.certificates
                 if name != host:

@@ -2,8 +2,6 @@
 before the guest has written. The guest writes to the second, and the host loses power. The base image must NOT be
 booted. With `control`, the first snapshot has a new file."""
 
-# Open: the search sees only the images that lie directly on a disk.
-
 # Breaks: B4
 
 import sys

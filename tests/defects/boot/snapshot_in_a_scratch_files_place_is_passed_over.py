@@ -3,8 +3,6 @@ made under the same name, and the guest writes to it. The host loses power. The 
 The file is made with `qemu-img create` and --reuse-external. With `plain`, libvirt makes and deletes it, and the file
 system must give out the inode again. With `control`, the overlay has another name."""
 
-# Open: a scratch file is known by its name and inode alone.
-
 # Breaks: B4
 
 import sys

@@ -15,6 +15,8 @@ from small import A, run, soon
 
 def case(lab, fleet):
     base = writer_image(lab.layout.guests / "db.qcow2", "qcow2")
+    if not sys.argv[1:]:  # whichever block the guest writes next, the scratch file then gets data
+        sh("qemu-io", "-c", "write -P 1 4k 128M", base)
     other = lab.layout.guests / "db.other"
     domain = fleet.start(A, "db", devices=disk_xml(base, "qcow2"))
     fleet.wait_until_listed({"db": A})

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "guest/libvirt/definition/change_marks.h"
 #include "guest/libvirt/definition/overlays.h"
 
@@ -24,6 +26,24 @@ class Traces : public testing::Test {
     return folder_ / name;
   }
 
+  // Writes it in place, with clusters of 512 bytes: the header, two levels of tables, and `data`.
+  Path image_with(const std::string& data) {
+    std::string image(3 * 512, '\0');
+    image.replace(0, 4, "QFI\xfb");
+    image[15] = 100;  // where the backing file's name is
+    image[19] = 4;
+    image.replace(100, 4, "disk");
+    image[23] = 9;
+    image[39] = 1;  // the first level has one entry, and is at 0x200
+    image[46] = 2;
+    image[512 + 6] = data.empty() ? 0 : 4;
+    const Path path = disk_.parent_path() / "scratch";
+    std::ofstream(path) << image << data;
+    fs::last_write_time(path, fs::last_write_time(disk_) + ++writes_ * 1s);
+    return path;
+  }
+
+  int writes_ = 0;
   const Path folder_ = fs::temp_directory_path() / fmt::format("traces-{}", ::getpid());
   const Path disk_ = folder_ / "images/db/disk";
 };
@@ -42,6 +62,41 @@ TEST_F(Traces, OlderOverlaysAndThoseOfOtherDisksDoNotCount) {
   replace_unsynced_file(folder_ / "images/copy/disk", "data");
   fs::create_directory_symlink(folder_, folder_ / "images/loop");
   EXPECT_NO_THROW(refuse_covered_disks({disk_}));
+}
+
+TEST_F(Traces, AnOverlayAboveAnOldOneIsFound) {
+  fs::last_write_time(overlay("images/old", "db/disk"), fs::last_write_time(disk_) - 1min);
+  overlay("images/top", "old");
+  EXPECT_THROW(refuse_covered_disks({disk_}), Error);
+}
+
+TEST_F(Traces, TheSearchEndsAtACircleAndAtAPipe) {
+  overlay("images/db/circle", "circle");
+  ASSERT_EQ(::mkfifo((folder_ / "images/db/pipe").c_str(), 0600), 0);
+  overlay("images/db/top", "pipe");
+  EXPECT_NO_THROW(refuse_covered_disks({disk_}));
+}
+
+TEST_F(Traces, AScratchFileIsKnownByItsFirstData) {
+  const std::string first(512, 'a'), other(512, 'b');
+  proto::SavedDomain saved;
+  saved.add_idle_overlays(word_for_scratch_file(image_with(first)));
+  const Path scratch = image_with(first + other);
+  EXPECT_NO_THROW(refuse_covered_disks({disk_}, saved));
+  fs::last_write_time(scratch, fs::last_write_time(disk_) + 1min);
+  EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error) << "the disk was not written after it";
+  image_with(other + first);
+  EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error);
+}
+
+TEST_F(Traces, AScratchFileWithoutDataIsPassedOverOnlyUntilItIsWritten) {
+  for (const std::string& data : {std::string(), std::string(512, '\0')}) {
+    proto::SavedDomain saved;
+    saved.add_idle_overlays(word_for_scratch_file(image_with(data)));
+    EXPECT_NO_THROW(refuse_covered_disks({disk_}, saved));
+    image_with(data);
+    EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error);
+  }
 }
 
 TEST_F(Traces, AMarkIsAboutOneInstanceAndFollowsNoLink) {

@@ -4,12 +4,13 @@
 #include <sys/sysmacros.h>
 
 #include <deque>
-#include <fstream>
+#include <functional>
 #include <map>
 #include <mutex>
 
 #include "base/lists.h"
 #include "guest/libvirt/as_owner.h"
+#include "guest/libvirt/definition/qcow2.h"
 #include "guest/libvirt/definition/storage.h"
 #include "guest/libvirt/obstacles.h"
 #include "page/digest.h"
@@ -25,34 +26,6 @@ constexpr auto kFlushTime = std::chrono::seconds(5);
 // is always read to its end.
 constexpr size_t kMaxEntries = 20'000;
 constexpr auto kMaxSearchTime = std::chrono::seconds(2);
-
-uint64_t big_endian(std::string_view bytes) {
-  uint64_t number = 0;
-  for (const unsigned char byte : bytes) number = number << 8 | byte;
-  return number;
-}
-
-// Empty unless it is a qcow2 image that has one.
-Path backing_file_of(const Path& image) {
-  constexpr size_t kHeaderBytes = 20;
-  constexpr size_t kMaxNameBytes = 1023;
-  std::ifstream file;
-  as_root_or_owner(image, [&] {
-    file.open(image, std::ios::binary);
-    return file.is_open();
-  });
-  std::string header(kHeaderBytes, '\0');
-  if (!file.read(header.data(), kHeaderBytes) || !header.starts_with("QFI\xfb")) return {};
-  const uint64_t offset = big_endian(header.substr(8, 8));
-  const uint64_t size = big_endian(header.substr(16, 4));
-  if (offset == 0 || size == 0 || size > kMaxNameBytes) return {};
-  std::string name(size, '\0');
-  if (!file.seekg(static_cast<std::streamoff>(offset)) ||
-      !file.read(name.data(), static_cast<std::streamsize>(size))) {
-    return {};
-  }
-  return image.parent_path() / name;  // which may be absolute
-}
 
 // It asks no file server, since the directory may be a mount that hangs. Nothing for a link.
 std::optional<dev_t> file_system_of(const Path& directory) {
@@ -75,35 +48,57 @@ fs::directory_iterator entries_of(const Path& directory) {
   return entries;
 }
 
-enum class Idle { kWhileUnchanged, kScratch };
-
-// A word that stands for this file on any host. Empty if there is none.
-std::string word_for(const Path& image, Idle idle) {
+// A word that stands for this file, with that content, on any host. Empty if there is no file.
+std::string word_for(const Path& image, const std::function<std::string(timespec)>& content) {
   struct stat status{};
   bool exists = false;
   as_root_or_owner(image, [&] { return exists = ::stat(image.c_str(), &status) == 0; });
   if (!exists) return "";
-  const timespec written = idle == Idle::kScratch ? timespec{} : status.st_mtim;
   std::error_code unseen;
   const std::string name = fs::canonical(image, unseen).filename();
-  return fmt::format("{:x}", page::hash_text(fmt::format("{} {} {} {}", name, status.st_ino,
-                                                         written.tv_sec, written.tv_nsec)));
+  return fmt::format("{:x}", page::hash_text(fmt::format("{} {} {}", name, status.st_ino,
+                                                         content(status.st_mtim))));
 }
 
-// Returns an image that has the disk as its backing file, or an empty path. The nearest directories
-// come first. An overlay that is older than its disk has been committed or given up.
+// It holds until somebody writes to the file.
+std::string word_while_unchanged(const Path& image) {
+  return word_for(image, [](timespec at) { return fmt::format("{} {}", at.tv_sec, at.tv_nsec); });
+}
+
+// Whether the disk is in the image's backing chain. The images in between may be idle, or old.
+bool lies_on(const Path& image, const FileId& disk) {
+  constexpr int kMaxDepth = 32;
+  const std::optional<FileId> top = file_id(image);
+  Path below = backing_file_of(image);
+  for (int depth = 0; top && !below.empty() && depth < kMaxDepth; ++depth) {
+    const std::optional<FileId> id = file_id(below);
+    if (id == disk) return true;
+    // Anybody may have written that name, and to read some files of a host is to wait for ever.
+    std::error_code error;
+    if (!id || (id->first != disk.first && id->first != top->first) ||
+        !fs::is_regular_file(below, error)) {
+      break;
+    }
+    below = backing_file_of(below);
+  }
+  return false;
+}
+
+// Returns an image that has the disk in its backing chain, or an empty path. The nearest
+// directories come first. An overlay that is older than its disk has been committed or given up.
 Path find_overlay(const Path& disk, const proto::SavedDomain& saved) {
   std::error_code error;
   const auto written = fs::last_write_time(disk, error);
-  if (error || !fs::is_regular_file(disk, error)) return {};
   const std::optional<FileId> id = file_id(disk);
+  if (error || !id || !fs::is_regular_file(disk, error)) return {};
   const auto is_overlay = [&](const fs::directory_entry& entry) {
-    if (!entry.is_regular_file(error) || entry.last_write_time(error) < written - kFlushTime)
-      return false;
-    const Path backing = backing_file_of(entry.path());
-    return !backing.empty() && file_id(backing) == id &&
-           !has(saved.idle_overlays(), word_for(entry.path(), Idle::kWhileUnchanged)) &&
-           !has(saved.idle_overlays(), word_for(entry.path(), Idle::kScratch));
+    if (!entry.is_regular_file(error)) return false;
+    const auto changed = entry.last_write_time(error);
+    if (changed < written - kFlushTime || !lies_on(entry.path(), *id)) return false;
+    if (has(saved.idle_overlays(), word_while_unchanged(entry.path()))) return false;
+    // Each write to a scratch file is followed by one to the disk.
+    return changed > written + kFlushTime ||
+           !has(saved.idle_overlays(), word_for_scratch_file(entry.path()));
   };
 
   // These two differ if the disk is a link.
@@ -146,6 +141,14 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
   return disks;
 }
 
+// A backup writes each cluster of its scratch file once. So the first tells the file from a later
+// image that has its name and its inode.
+std::string word_for_scratch_file(const Path& image) {
+  const std::string data = first_data_of(image);
+  if (data.empty()) return word_while_unchanged(image);
+  return word_for(image, [&](timespec) { return data; });
+}
+
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
   constexpr size_t kMaxDomains = 16384;
   constexpr int kMaxListed = 64;
@@ -165,7 +168,7 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   pugi::xml_document status;
   status.load_file(fmt::format("{}/{}.xml", kStateDirectory, live.child_value("name")).c_str());
   for (const auto& scratch : status.select_nodes("domstatus/backups//disk/scratch/@file"))
-    add(word_for(scratch.attribute().value(), Idle::kScratch));
+    add(word_for_scratch_file(scratch.attribute().value()));
 
   std::unique_lock lock(mutex);
   const Known before = known[live.child_value("uuid")];
@@ -183,7 +186,7 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
     for (const std::set<Path>* images : {&before.written, &before.backing}) {
       for (const Path& image : *images) {
         if (!after.written.contains(image) && !after.backing.contains(image))
-          words.push_back(word_for(image, Idle::kWhileUnchanged));
+          words.push_back(word_while_unchanged(image));
       }
     }
   }

@@ -12,7 +12,7 @@ namespace gangway::guest::libvirt {
 // The files that this definition writes as disks. It is for the work of a Connection's call.
 std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain);
 
-// Throws Error::kCorrupt if one of these disks has become the backing file of an image on the same
+// Throws Error::kCorrupt if one of these disks is in the backing chain of a newer image on the same
 // file system, as after a snapshot that the store has not heard of. To write to the disk would
 // corrupt that image. The search goes outwards from each disk, and has a limit. It blocks.
 void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain& saved = {});
@@ -22,5 +22,6 @@ void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain&
 // to them. Their headers and times cannot tell them from an overlay in use. `live` is the domain's
 // <domain>. For the work of a Connection's call.
 void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved);
+std::string word_for_scratch_file(const Path& image);  // as that lists it
 
 }  // namespace gangway::guest::libvirt

@@ -110,7 +110,8 @@ class DomainHost {
   // Makes libvirt refuse to start any domain whose UUID names a file in `guarded` but none in
   // `permitted`. While a guarded one is stopped or migrated away, there is also UUID.stopped in
   // `guarded`; after a migration, UUID.migrated in `permitted` too. Each start but a move's makes
-  // UUID.runs in `guarded`, and the stop removes it. This costs little if the guard is in place.
+  // UUID.runs in `guarded`, and the stop removes it. UUID.asked in `guarded` refuses a start too,
+  // unless `permitted` has that name or the UUID. This costs little if the guard is in place.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 
   // Call it once, before any instance is adopted. It undoes what moves have done to this host, if

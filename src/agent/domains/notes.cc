@@ -76,7 +76,9 @@ Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permi
     if (permit == Permit::kWithdraw) fs::remove(permits_dir_ / uuid);
     replace_file(notes_dir_ / uuid, note.SerializeAsString());
     write_spare(uuid, note);
-    if (!note.given_up()) clear_unseen(uuid);  // or the note is about an earlier start
+    if (note.given_up()) return;  // the note is about an earlier start
+    clear_unseen(uuid);
+    clear_early_guard(uuid);
   });
   notes_[uuid] = std::move(note);
 }
@@ -134,6 +136,29 @@ std::set<std::string> DomainNotes::unseen() const {
 
 void DomainNotes::clear_unseen(const std::string& uuid) const {
   if (fs::remove(notes_dir_ / (uuid + ".runs"))) sync_directory(notes_dir_);
+}
+
+void DomainNotes::guard_early(const std::string& uuid, const std::string& boot_id) const {
+  const std::lock_guard lock(beside_);
+  const Path file = notes_dir_ / (uuid + ".asked"), permit = permits_dir_ / file.filename();
+  if (fs::exists(file) && fs::exists(permit)) return;
+  replace_unsynced_file(permit, "");
+  replace_file(file, boot_id);
+}
+
+std::map<std::string, std::string> DomainNotes::early_guards() const {
+  std::map<std::string, std::string> boots;
+  for (const auto& entry : fs::directory_iterator(notes_dir_)) {
+    if (entry.path().extension() != ".asked") continue;
+    std::ifstream(entry.path()) >> boots[entry.path().stem()];
+  }
+  return boots;
+}
+
+void DomainNotes::clear_early_guard(const std::string& uuid) const {
+  const std::lock_guard lock(beside_);
+  if (fs::remove(notes_dir_ / (uuid + ".asked"))) sync_directory(notes_dir_);
+  fs::remove(permits_dir_ / (uuid + ".asked"));
 }
 
 uint64_t DomainNotes::arrival(const std::string& uuid) const {

@@ -61,6 +61,12 @@ class DomainNotes {
   std::set<std::string> unseen() const;
   void clear_unseen(const std::string& uuid) const;
 
+  // Guards a domain from before the ledger is asked to take it up until it has a note, since the
+  // ledger may have its record from then on. It refuses no start in this boot.
+  void guard_early(const std::string& uuid, const std::string& boot_id) const;
+  std::map<std::string, std::string> early_guards() const;  // their boot ids, by UUID
+  void clear_early_guard(const std::string& uuid) const;
+
   // The last instance that a move has brought in this boot, or 0. There need be no note. Only this
   // shows that an instance without a note is Gangway's to define or to destroy.
   uint64_t arrival(const std::string& uuid) const;

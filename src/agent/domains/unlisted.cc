@@ -1,5 +1,7 @@
 #include "agent/domains/unlisted.h"
 
+#include <spdlog/spdlog.h>
+
 #include "agent/domains/rules.h"
 #include "base/names.h"
 #include "ledger/rules/domains.h"
@@ -15,7 +17,12 @@ constexpr Duration kRetryInterval = 1s;
 }  // namespace
 
 Task<> UnlistedDomains::find_unseen() {
-  for (const std::string& uuid : co_await blocking().run([&] { return notes_.unseen(); })) {
+  std::set<std::string> uuids;
+  co_await blocking().run([&] {
+    uuids = notes_.unseen();
+    for (const auto& [uuid, boot_id] : notes_.early_guards()) uuids.insert(uuid);
+  });
+  for (const std::string& uuid : uuids) {
     spawn("listing a lost domain", [this, uuid]() -> Task<> {
       while (co_await try_await(choose_name(uuid))) co_await sleep(kRetryInterval);
     });
@@ -27,7 +34,12 @@ Task<> UnlistedDomains::find_unseen() {
 Task<> UnlistedDomains::choose_name(std::string uuid) {
   const auto all = co_await libvirt_.run([](DomainHost& host) { return host.list(); });
   const auto listed = std::ranges::find(all, uuid, &DomainHost::Listed::uuid);
-  if (listed == all.end()) co_return co_await blocking().run([&] { notes_.clear_unseen(uuid); });
+  if (listed == all.end()) {
+    co_return co_await blocking().run([&] {
+      notes_.clear_unseen(uuid);
+      notes_.clear_early_guard(uuid);
+    });
+  }
   if (listed->active) co_return;
   proto::LibvirtDomain domain;
   domain.set_uuid(uuid);
@@ -54,10 +66,15 @@ void UnlistedDomains::on_note_erased(const std::string& uuid) {
 Task<> UnlistedDomains::list_unseen(std::string guest, Record& record) {
   const auto [uuid, unique] = unseen_.at(guest);
   const bool is_marked = co_await blocking().run([&] { return notes_.unseen().contains(uuid); });
+  const auto guards = co_await blocking().run([&] { return notes_.early_guards(); });
+  const bool is_guarded = guards.contains(uuid);
   // The fate of that note decides whether the start still counts.
-  if (is_marked && notes_.find(uuid) != nullptr) co_return;
+  if ((is_marked || is_guarded) && notes_.find(uuid) != nullptr) co_return;
   const uint64_t deletion = ledger::id_of_deletion(uuid);
-  if (is_marked && co_await ledger_.unfenced().has_leftover(deletion)) {
+  const bool is_deleted =
+      (is_marked || is_guarded) && co_await ledger_.unfenced().has_leftover(deletion);
+  if (is_guarded) co_await end_early_guard(uuid, guards.at(uuid), record, is_deleted);
+  if (is_deleted) {
     co_await blocking().run([&] { notes_.clear_unseen(uuid); });
     spawn("tidying the store", ledger_.unfenced().remove_leftover(deletion));
   } else if (is_marked && co_await report(guest, uuid, Restart::UNSEEN, record) && record) {
@@ -76,6 +93,22 @@ Task<> UnlistedDomains::list_unseen(std::string guest, Record& record) {
     }
   }
   unseen_.erase(guest);
+}
+
+// libvirt's autostart has been refused, if the guard is from an earlier boot. This makes up for it,
+// unless the domain may be another host's by now.
+Task<> UnlistedDomains::end_early_guard(std::string uuid, std::string boot_id, const Record& record,
+                                        bool is_deleted) {
+  using proto::GuestRecord;
+  if (is_deleted) co_await libvirt_.run([&](DomainHost& host) { host.clear_autostart(uuid); });
+  co_await blocking().run([&] { notes_.clear_early_guard(uuid); });
+  const ledger::Self& self = ledger_.self();
+  const bool is_free = !record || (record->owner() == self.host && record->also_runs_on().empty() &&
+                                   record->state() != GuestRecord::BOOTING &&
+                                   record->state() != GuestRecord::DELETING);
+  if (is_deleted || !is_free || boot_id == self.boot_id) co_return;
+  const auto start = [&](DomainHost& host) { host.start_if_autostart(uuid); };
+  if (const auto error = co_await try_await(libvirt_.run(start))) spdlog::warn("{}", error->what());
 }
 
 // If the accepted store has known the domain, an administrator has deleted its record.

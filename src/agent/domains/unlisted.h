@@ -35,6 +35,8 @@ class UnlistedDomains {
 
   Task<> choose_name(std::string uuid);
   Task<> list_unseen(std::string guest, Record& record);
+  Task<> end_early_guard(std::string uuid, std::string boot_id, const Record& record,
+                         bool is_deleted);
   Task<> list_former(std::string guest, Record& record);
   Task<bool> report(std::string guest, std::string uuid, proto::Restart::Origin origin,
                     Record& record);

@@ -21,6 +21,10 @@ constexpr Duration kListInterval = 500ms;
 constexpr Duration kReadInterval = 5s;
 constexpr Duration kLateCalls = 1min;
 
+Task<> guard_early(const DomainNotes& notes, std::string uuid, std::string boot_id) {
+  co_await blocking().run([&] { notes.guard_early(uuid, boot_id); });
+}
+
 }  // namespace
 
 Task<> DomainWatcher::run() {
@@ -294,6 +298,9 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   const bool is_owner = record && record->owner() == self.host;
   const bool is_down = record && ledger::is_down(*record);
   if (!is_owner || is_down || record->boot_id() != self.boot_id) {
+    // If this fails, so will the note. The domain is listed even then.
+    if (found.saved.autostart() && found.definition.libvirt().manager().empty())
+      co_await try_await(guard_early(notes_, uuid, self.boot_id));
     const uint64_t stamp = found.stamp;
     proto::ChangeGuest change = describe(name, std::move(found));
     const uint64_t digest = change.take_up().definition().libvirt().digest();

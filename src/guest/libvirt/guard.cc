@@ -79,6 +79,7 @@ note='{0}'/"$uuid" permit='{1}'/"$uuid"
 constexpr char kRefusal[] = R"(    [ -e "$permit" ] && exit 0
     found=
     for file in "$note" '{}'/"$uuid"; do [ -e "$file" ] && found="$found $file"; done
+    [ -e "$note.asked" ] && [ ! -e "$permit.asked" ] && found="$found $note.asked"
     [ -n "$found" ] || exit 0
     echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove$found" >&2
     exit 1)";

@@ -1,9 +1,8 @@
 """A host loses power after the ledger has a record of a new domain with autostart, and before the
 host has its note. An administrator runs `gangway vm delete`. The host returns, and must not start
-the domain. With `control`, the host has its note before the loss.
+the domain. With `control`, the host has its note before the loss. With `kept`, nobody deletes the
+domain, and it must run again.
 """
-
-# Open: libvirt autostarts a domain that its host has never guarded.
 
 import sys
 
@@ -28,13 +27,17 @@ def case(lab, fleet):
     wait_for(lambda: "web" in lab.vms() and trace.exists())
     fleet.cut_power(A)
     wait_for(lambda: lab.vms()["web"]["state"] == "stopped")
-    lab.gangway("vm", "delete", "web")
-    wait_for(lambda: "web" not in lab.vms())
+    if "kept" not in sys.argv:
+        lab.gangway("vm", "delete", "web")
+        wait_for(lambda: "web" not in lab.vms())
 
     if obstacle.exists():
         obstacle.rmdir()
     lab.command("undo")
     wait_for(lambda: hosts_running(fleet, "first"))
+    if "kept" in sys.argv:
+        hosts = soon(lambda: hosts_running(fleet, "web"), 60)
+        return hosts != [A], f"the domain runs on {hosts}"
     hosts = soon(lambda: hosts_running(fleet, "web"), 10)
     return hosts, f"the deleted domain runs on {hosts or 'no host'}"
 

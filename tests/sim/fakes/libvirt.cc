@@ -261,7 +261,9 @@ Libvirtd& libvirtd(const Machine& machine) {
 }
 
 bool Libvirtd::may_start(const std::string& uuid) const {
-  return guarded.empty() || !exists(guarded / uuid) || exists(permitted / uuid);
+  if (guarded.empty() || exists(permitted / uuid)) return true;
+  const std::string asked = uuid + ".asked";
+  return !exists(guarded / uuid) && (!exists(guarded / asked) || exists(permitted / asked));
 }
 
 void Libvirtd::note_stopped(const std::string& uuid, bool stopped) const {

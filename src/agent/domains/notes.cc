@@ -27,6 +27,7 @@ DomainNotes::DomainNotes(Path notes_dir, Path permits_dir, Path spares_dir)
   if (fs::create_directories(notes_dir_)) sync_directory(notes_dir_.parent_path());
   restore_from_spares();
   for (const auto& entry : fs::directory_iterator(notes_dir_)) {
+    if (entry.path().extension() == ".foreign") foreign_.insert(entry.path().stem());
     if (entry.path().has_extension()) continue;  // it is beside a note, or was being written
     proto::DomainNote& note = notes_[entry.path().filename()];
     if (note.ParseFromString(read_file(entry)) && is_name(note.guest())) continue;
@@ -76,24 +77,47 @@ Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permi
     if (permit == Permit::kWithdraw) fs::remove(permits_dir_ / uuid);
     replace_file(notes_dir_ / uuid, note.SerializeAsString());
     write_spare(uuid, note);
+    if (!note.is_native()) fs::remove(notes_dir_ / (uuid + ".foreign"));
     if (note.given_up()) return;  // the note is about an earlier start
     clear_unseen(uuid);
     clear_early_guard(uuid);
   });
+  if (!note.is_native()) foreign_.erase(uuid);
   notes_[uuid] = std::move(note);
 }
 
 Task<> DomainNotes::erase(std::string uuid, bool stays_unseen) {
+  const bool is_foreign = find(uuid) != nullptr && !find(uuid)->is_native();
   co_await blocking().run([&] {
     if (!stays_unseen) clear_unseen(uuid);
     if (!spares_dir_.empty() && fs::remove(spares_dir_ / uuid)) sync_directory(spares_dir_);
-    if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
+    std::error_code failed;  // a rename needs no room on the disk
+    if (is_foreign) fs::rename(notes_dir_ / uuid, notes_dir_ / (uuid + ".foreign"), failed);
+    if (fs::remove(notes_dir_ / uuid) || (is_foreign && !failed)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
     fs::remove(permits_dir_ / (uuid + ".migrated"));
     fs::remove(notes_dir_ / (uuid + ".stamp"));
     fs::remove(notes_dir_ / (uuid + ".stopped"));
   });
+  if (is_foreign) foreign_.insert(uuid);
   notes_.erase(uuid);
+}
+
+Task<> DomainNotes::set_foreign(std::string uuid) {
+  co_await blocking().run([&] {
+    const std::lock_guard lock(beside_);
+    fs::create_directories(notes_dir_);
+    replace_unsynced_file(notes_dir_ / (uuid + ".foreign"), "");
+  });
+  foreign_.insert(uuid);
+}
+
+Task<> DomainNotes::forget_foreign(std::string uuid) {
+  co_await blocking().run([&] {
+    const std::lock_guard lock(beside_);
+    if (arrival(uuid) == 0) fs::remove(notes_dir_ / (uuid + ".foreign"));
+  });
+  if (arrival(uuid) == 0) foreign_.erase(uuid);
 }
 
 DomainNotes::Stamp DomainNotes::stamp(const std::string& uuid) const {

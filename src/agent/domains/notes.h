@@ -35,6 +35,12 @@ class DomainNotes {
   // With `stays_unseen`, a start since the note was written still counts: see unseen().
   Task<> erase(std::string uuid, bool stays_unseen = false);
 
+  // The domains whose XML another host has written, and that have no note to say so: they are
+  // arriving, or are to be taken up anew. That outlasts run_dir, and need not outlast the boot.
+  const std::set<std::string>& foreign() const { return foreign_; }
+  Task<> set_foreign(std::string uuid);
+  Task<> forget_foreign(std::string uuid);  // for one that is not active, unless it is arriving
+
   // The calls below are for files beside a note. They block, and any thread may call.
 
   // The last definition that the ledger is known to have, by DomainHost::stamp_of(). No other is
@@ -87,6 +93,7 @@ class DomainNotes {
   const Path permits_dir_;
   const Path spares_dir_;
   std::map<std::string, proto::DomainNote> notes_;
+  std::set<std::string> foreign_;
   mutable std::mutex beside_;  // for writing the files beside the notes
 };
 

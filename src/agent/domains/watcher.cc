@@ -151,6 +151,7 @@ Task<> DomainWatcher::look() {
     if (instance->definition().has_libvirt() && is_settled(*instance))
       running_before.insert(instance->definition().libvirt().uuid());
   }
+  const std::set<std::string> foreign = notes_.foreign();  // the list says nothing of later ones
   std::set<std::string> active;
   for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
     if (!domain.active) continue;
@@ -171,26 +172,9 @@ Task<> DomainWatcher::look() {
     if (is_due) start_look(uuid);
   }
   co_await note_stops(active, running_before);
-}
-
-// A site that is shut down in order may lose its store first. Its stopped domains must stay so.
-Task<> DomainWatcher::note_stops(const std::set<std::string>& active,
-                                 const std::set<std::string>& running_before) {
-  std::map<std::string, bool> stopped;
-  for (const std::string& uuid : running_before) {
-    const auto instance = guests_.domain(uuid);
-    if (!instance || !notes_.find(uuid) || !is_settled(*instance) || instance->vmm().is_alive())
-      continue;
-    stopped[uuid] = !active.contains(uuid);  // somebody may have started it again
+  for (const std::string& uuid : foreign) {
+    if (!active.contains(uuid)) co_await notes_.forget_foreign(uuid);
   }
-  if (stopped.empty()) co_return;
-  co_await blocking().run([&, has_hook = is_guarded_] {
-    for (const auto& [uuid, is_stopped] : stopped) {
-      // The list may be from just before the stop. Only the hook proves a later start.
-      if (is_stopped || !has_hook || notes_.unseen().contains(uuid))
-        notes_.set_stopped(uuid, is_stopped);
-    }
-  });
 }
 
 void DomainWatcher::start_look(const std::string& uuid) {

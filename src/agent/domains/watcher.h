@@ -14,7 +14,7 @@ class DomainWatcher {
  public:
   using ReconcileSoon = std::function<void(const std::string& guest)>;
 
-  DomainWatcher(Libvirt& libvirt, const DomainNotes& notes, DomainNotices& notices,
+  DomainWatcher(Libvirt& libvirt, DomainNotes& notes, DomainNotices& notices,
                 const DomainReconciler& reconciler, ledger::FencedLedgerClient& ledger,
                 LocalGuests& guests, ReconcileSoon reconcile_soon)
       : libvirt_(libvirt),
@@ -85,7 +85,7 @@ class DomainWatcher {
   proto::ChangeGuest describe(const std::string& name, guest::DomainHost::Description found) const;
 
   Libvirt& libvirt_;
-  const DomainNotes& notes_;
+  DomainNotes& notes_;
   const DomainReconciler& reconciler_;
   ledger::FencedLedgerClient& ledger_;
   LocalGuests& guests_;

@@ -3,8 +3,6 @@ on shared storage, so that it names a file of the victim as its data file. The v
 must check the files to which the image leads QEMU. Before that, its daemon has restarted with an emptied run_dir.
 With `control`, run_dir stays."""
 
-# Open: the domain's origin goes with its note.
-
 import os
 import sys
 

@@ -138,6 +138,12 @@ bool DomainNotes::was_stopped(const std::string& uuid) const {
   return fs::exists(notes_dir_ / (uuid + ".stopped"));
 }
 
+DomainNotes::StopTime DomainNotes::stopped_at(const std::string& uuid) const {
+  std::error_code missing;
+  const auto time = fs::last_write_time(notes_dir_ / (uuid + ".stopped"), missing);
+  return missing ? StopTime() : time;
+}
+
 void DomainNotes::set_stopped(const std::string& uuid, bool stopped) const {
   if (was_stopped(uuid) == stopped) return;
   const std::lock_guard lock(beside_);

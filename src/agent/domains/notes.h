@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "base/async.h"
@@ -57,6 +58,8 @@ class DomainNotes {
   // Whether libvirt had stopped running the domain while this host still had power. It survives a
   // loss of power, and needs no store.
   bool was_stopped(const std::string& uuid) const;
+  using StopTime = std::optional<std::filesystem::file_time_type>;
+  StopTime stopped_at(const std::string& uuid) const;  // the hook renews it at each stop
   void set_stopped(const std::string& uuid, bool stopped) const;
 
   // Whether it has stopped because others migrated it, in this boot.

@@ -146,11 +146,7 @@ Task<> DomainWatcher::keep_guard() {
 }
 
 Task<> DomainWatcher::look() {
-  std::set<std::string> running_before;
-  for (const auto& instance : guests_.all()) {
-    if (instance->definition().has_libvirt() && is_settled(*instance))
-      running_before.insert(instance->definition().libvirt().uuid());
-  }
+  const Stops stops_before = co_await stops_of_guests();
   const std::set<std::string> foreign = notes_.foreign();  // the list says nothing of later ones
   std::set<std::string> active;
   for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
@@ -171,7 +167,7 @@ Task<> DomainWatcher::look() {
         now() >= seen.next_look || (instance ? instance->is_leaving() : now() < seen.hurry_until);
     if (is_due) start_look(uuid);
   }
-  co_await note_stops(active, running_before);
+  co_await note_stops(active, stops_before);
   for (const std::string& uuid : foreign) {
     if (!active.contains(uuid)) co_await notes_.forget_foreign(uuid);
   }

@@ -67,8 +67,10 @@ class DomainWatcher {
   Task<> watch_unregistered();
   Task<> learn_what_was_published(const guest::LocalGuest& instance,
                                   const guest::DomainHost::Description& found);
-  Task<> note_stops(const std::set<std::string>& active,
-                    const std::set<std::string>& running_before);
+  // By UUID: when the domain's stop was noted, if it has ended and has such a note.
+  using Stops = std::map<std::string, DomainNotes::StopTime>;
+  Task<Stops> stops_of_guests();
+  Task<> note_stops(const std::set<std::string>& active, const Stops& before_list);
   Task<> mark_outdated(std::shared_ptr<guest::LocalGuest> instance, std::string reason);
   bool is_settled(guest::LocalGuest& instance) const;  // it is defined, and not held
   void tell_unpublished();

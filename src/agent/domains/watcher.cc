@@ -107,7 +107,8 @@ Task<> DomainWatcher::notice_changes() {
       if (!instance || !is_settled(*instance)) continue;
       // Even if it has stopped: it may be changed and started again before the ledger hears.
       marks_.note_stamp(*instance, current.definition);
-      if (!instance->vmm().is_alive() || !is_registered_) continue;
+      // A transient domain has no definition to stamp, so one that is made anew is looked at.
+      if (!is_registered_ || (!instance->vmm().is_alive() && current.transient == 0)) continue;
       Seen& seen = seen_[uuid];
       if (seen.stamps == current && seen.instance == instance->instance()) continue;
       if (seen.stamps != current && seen.looking) next = {};  // that look may have missed it
@@ -309,9 +310,12 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   const std::string uuid = instance->definition().libvirt().uuid();
   if (!reconciler_.is_defined(*instance)) throw Error(Error::kConflict, "it has only just arrived");
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
+  // If the instance has ended, others have started the domain again, perhaps on other disks.
+  if (found && (instance->vmm().is_alive() || !found->in_transit)) {
+    co_await learn_what_was_published(*instance, *found);
+    marks_.note_described(*instance, *found);
+  }
   if (!found || !instance->vmm().is_alive()) throw Error(Error::kNotFound, "it has stopped");
-  co_await learn_what_was_published(*instance, *found);
-  marks_.note_described(*instance, *found);
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();
   const uint64_t digest = definition.libvirt().digest();

@@ -144,7 +144,7 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
 // A backup writes each cluster of its scratch file once. So the first tells the file from a later
 // image that has its name and its inode.
 std::string word_for_scratch_file(const Path& image) {
-  const std::string data = first_data_of(image);
+  std::string data = first_data_of(image);
   if (data.empty()) return word_while_unchanged(image);
   return word_for(image, [&](timespec) { return data; });
 }

@@ -100,17 +100,19 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
   return record->memory_bytes() - std::min(taken, record->memory_bytes());
 }
 
-bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
+bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host,
+                       LibvirtHosts::For purpose) const {
   return free_memory(host) >= guest.memory_bytes() &&
          !(is_exclusive(guest.group()) &&
            (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
-         can_run(guest.name(), host);
+         can_run(guest.name(), host, purpose);
 }
 
-bool ClusterView::can_run(const std::string& guest, const std::string& host) const {
+bool ClusterView::can_run(const std::string& guest, const std::string& host,
+                          LibvirtHosts::For purpose) const {
   const proto::GuestRecord* record = ledger.guests.find(guest);
   if (record == nullptr || !record->definition().has_libvirt()) return true;
-  return libvirt.judge(record->definition(), host).answer == LibvirtHosts::Verdict::kCan &&
+  return libvirt.judge(record->definition(), host, purpose).answer == LibvirtHosts::Verdict::kCan &&
          ledger::why_it_must_stay(record->definition()).empty();
 }
 

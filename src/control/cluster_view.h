@@ -55,9 +55,11 @@ class ClusterView {
   std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
 
   uint64_t free_memory(const std::string& host) const;
-  bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
+  bool fits(const proto::GuestDefinition& guest, const std::string& host,
+            LibvirtHosts::For purpose = LibvirtHosts::For::kMove) const;
   // False for a domain that must stay, or until `libvirt` has heard that the host could run it.
-  bool can_run(const std::string& guest, const std::string& host) const;
+  bool can_run(const std::string& guest, const std::string& host,
+               LibvirtHosts::For purpose = LibvirtHosts::For::kMove) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
   bool has_failed_disk(const std::string& host) const;

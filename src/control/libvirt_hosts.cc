@@ -67,6 +67,9 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
       known.move_needs = needs.size();
+      for (const uint32_t position : domain.needs_of_moves_alone()) {
+        if (std::cmp_less(position, domain.needs_size())) known.of_moves_alone.insert(position);
+      }
       needs.insert(needs.end(), domain.boot_needs().begin(), domain.boot_needs().end());
       for (const std::string& need : needs) {
         const auto [entry, is_new] = numbers.try_emplace(need, numbers.size());
@@ -95,7 +98,8 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       known.answered = answered;
       for (size_t i = 0; i < own.size(); ++i) {
         if (!lacking[own[i]]) continue;
-        (i < known.move_needs ? known.lacking : known.lacking_to_boot).push_back(lacking[own[i]]);
+        auto& of_moves = known.of_moves_alone.contains(i) ? known.lacking_to_move : known.lacking;
+        (i < known.move_needs ? of_moves : known.lacking_to_boot).push_back(lacking[own[i]]);
       }
       known_[name] = std::move(known);
     }
@@ -155,16 +159,19 @@ bool LibvirtHosts::knows(const proto::GuestDefinition& guest) const {
 }
 
 LibvirtHosts::Verdict LibvirtHosts::judge(const proto::GuestDefinition& guest,
-                                          const std::string& host) const {
+                                          const std::string& host, For purpose) const {
   if (!guest.has_libvirt()) return {};
   const Known& known = value_at(known_, guest.name());
   if (!knows(guest) || !known.answered->contains(host)) {
     return has_libvirt(host) ? Verdict{Verdict::kUnknown}
                              : Verdict{Verdict::kCannot, "has no libvirt_uri in its configuration"};
   }
-  for (const auto& lacking : known.lacking) {
-    const auto found = lacking->find(host);
-    if (found != lacking->end()) return {Verdict::kCannot, found->second};
+  for (const auto* list : {&known.lacking_to_move, &known.lacking}) {
+    if (list == &known.lacking_to_move && purpose == For::kBoot) continue;
+    for (const auto& lacking : *list) {
+      const auto found = lacking->find(host);
+      if (found != lacking->end()) return {Verdict::kCannot, found->second};
+    }
   }
   return {};
 }

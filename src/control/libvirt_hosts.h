@@ -26,7 +26,9 @@ class LibvirtHosts {
     Answer answer = kCan;
     std::string_view reason;  // for kCannot. It completes "the host ...", and is valid until a wait
   };
-  Verdict judge(const proto::GuestDefinition& guest, const std::string& host) const;
+  enum class For { kMove, kBoot };
+  Verdict judge(const proto::GuestDefinition& guest, const std::string& host,
+                For purpose = For::kMove) const;
   // Why a host that could receive the domain in a move cannot boot it, or empty. It completes "the
   // host ...". It goes by the same answers, and does not apply to the domain's own host.
   std::string why_not_boot(const proto::GuestDefinition& guest, const std::string& host) const;
@@ -65,7 +67,9 @@ class LibvirtHosts {
     std::shared_ptr<const Names> answered;
     std::vector<std::shared_ptr<const Lacking>> lacking;  // only needs that some host fails
     std::vector<std::shared_ptr<const Lacking>> lacking_to_boot;
-    size_t move_needs = 0;  // those that were asked about after these are boot_needs
+    std::vector<std::shared_ptr<const Lacking>> lacking_to_move;
+    std::set<uint32_t> of_moves_alone;  // positions among the needs
+    size_t move_needs = 0;              // those that were asked about after these are boot_needs
   };
   struct Listed {
     Time asked;

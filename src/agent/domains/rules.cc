@@ -110,6 +110,7 @@ proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& 
   if (definition.ByteSizeLong() + kRoomForDigest > ledger::kMaxDefinitionBytes) {
     proto::LibvirtDomain& domain = *definition.mutable_libvirt();
     domain.clear_needs();
+    domain.clear_needs_of_moves_alone();
     domain.clear_seen();
     domain.clear_boot_needs();
     domain.set_obstacle("it has too many files to list; shorten its disks' backing chains");

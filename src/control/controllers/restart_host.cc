@@ -68,7 +68,8 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
     }
     if (host != guest.owner() && !why_not_boot(cluster, guest, host).empty()) return false;
     // Its room on its owner is still counted as taken.
-    return is_own ? !owner_is_off : cluster.fits(guest.definition(), host);
+    return is_own ? !owner_is_off
+                  : cluster.fits(guest.definition(), host, LibvirtHosts::For::kBoot);
   };
 
   // Nearest first: no copying at all, then none across the core.
@@ -109,7 +110,7 @@ std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& d
   std::string awaited = "an uncordoned host that has room for it and could run it";
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
     if (host == domain.owner()) continue;
-    reason = cluster.libvirt.judge(domain.definition(), host).reason;
+    reason = cluster.libvirt.judge(domain.definition(), host, LibvirtHosts::For::kBoot).reason;
     if (reason.empty()) reason = why_not_boot(cluster, domain, host);
     if (!reason.empty()) return fmt::format("{}; {} {}", awaited, host, reason);
   }

@@ -92,6 +92,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     libvirt.mutable_boot_needs()->Add(boot_needs.begin(), boot_needs.end());
     add_foresight(connection, parse_xml(offered).first_child(), parse_xml(next).first_child(),
                   libvirt);
+    Needs::mark_those_of_moves(live.first_child(), parse_xml(next).first_child(), libvirt);
   } catch (const Error& error) {
     // A pool that has been stopped, say, must not keep the definition from being published.
     if (virConnectIsAlive(connection) != 1) throw;

@@ -125,6 +125,12 @@ bool has_lasting_job(const std::string& name) {
          "none";
 }
 
+void await_end_of_job(const std::string& name, Duration limit) {
+  const Path status = Path(kStateDirectory) / (name + ".xml");
+  for (const Time end = now() + limit; has_lasting_job(name) && exists(status) && now() < end;)
+    std::this_thread::sleep_for(2ms);
+}
+
 // libvirt writes the next phase into this file before it resumes the domain.
 bool awaits_migration(const std::string& name) {
   pugi::xml_document status;

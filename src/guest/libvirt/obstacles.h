@@ -21,6 +21,7 @@ std::string why_channel_is_stuck(const std::string& live_xml, const Process& qem
 
 // Whether the domain of that name has a job such as a migration or a backup.
 bool has_lasting_job(const std::string& name);
+void await_end_of_job(const std::string& name, Duration limit);  // or the end of the domain
 
 // As DomainHost::awaits_migration(). It asks no libvirtd.
 bool awaits_migration(const std::string& name);

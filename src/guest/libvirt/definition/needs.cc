@@ -183,6 +183,27 @@ Set Needs::to_boot(pugi::xml_node domain) {
   return needs;
 }
 
+void Needs::mark_those_of_moves(pugi::xml_node live, pugi::xml_node next,
+                                proto::LibvirtDomain& domain) {
+  const auto values = [](pugi::xml_node xml, const char* path) {
+    Set all;
+    for (const auto& found : xml.select_nodes(path)) all.insert(found.attribute().value());
+    return all;
+  };
+  // Such as the CD that an installer has used, and deleted.
+  Set media = values(live, "devices/disk[readonly]/source/@file");
+  for (const std::string& path : values(next, "devices/disk//source/@file")) media.erase(path);
+  // A commit changes the size of a backing file. The need "base" knows it by more than that.
+  const Set bases = values(live, "devices/disk//backingStore/source/@file");
+  for (int i = 0; i < domain.needs_size(); ++i) {
+    const std::string& need = domain.needs(i);
+    const auto is_about = [&](const std::string& path) { return need.ends_with(" " + path); };
+    if (std::ranges::any_of(bases, is_about) ? need.starts_with("copy ")
+                                             : std::ranges::any_of(media, is_about))
+      domain.add_needs_of_moves_alone(i);
+  }
+}
+
 std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch) {
   pugi::xml_node cpu = domain.child("cpu");
   pugi::xml_document host;

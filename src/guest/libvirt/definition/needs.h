@@ -20,6 +20,7 @@
 #include <pugixml.hpp>
 
 #include "guest/libvirt/definition/neighbours.h"
+#include "proto/ledger.pb.h"
 
 namespace gangway::guest::libvirt {
 
@@ -36,6 +37,9 @@ class Needs {
   void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);
   // What only a boot needs, since a move carries it in the device state, or compares it.
   static std::set<std::string> to_boot(pugi::xml_node domain);
+  // Marks the needs that must not hold up a restart, which boots `next` with the files as they are.
+  static void mark_those_of_moves(pugi::xml_node live, pugi::xml_node next,
+                                  proto::LibvirtDomain& domain);
   // Completes "the host ...", or is empty if it meets the need.
   std::string why_unmet(const std::string& need);
   // The directory or the pool that why_unmet() would look into, if any. It does not block.

@@ -3,9 +3,8 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/migration/channels.h"
 #include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/obstacles.h"
@@ -33,11 +32,19 @@ std::string without_line(std::string xml, std::string_view element) {
 }
 
 // The balloon's size may change at any time, and travels in the device state.
-std::string hardware_of(const SourceJob& job) { return without_line(job.xml(), "<currentMemory"); }
+std::string hardware_of(const std::string& xml) { return without_line(xml, "<currentMemory"); }
 
 // These machines have few devices. Their state is 18 KB or more, and any other's 76 KB or more.
 bool has_small_state(const std::string& xml) {
   return absl::StrContains(xml, "machine='microvm") || absl::StrContains(xml, "machine='isapc");
+}
+
+// Ends a job in which nothing was done, by closing its connection. Confirm would undo a
+// `virsh suspend` that has come since Begin. `owner` must be the last pointer to the job.
+void drop_job(auto& owner, const std::string& xml) {
+  const std::string name = parse_xml(xml).child("domain").child_value("name");
+  owner.reset();
+  await_end_of_job(name, 10s);
 }
 
 }  // namespace
@@ -57,23 +64,24 @@ std::string Outgoing::begin() {
   // Its pause would be taken for a user's, and the guest would never run again.
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
   std::unique_lock beginning(beginning_);
-  SourceJob job(uri_, uuid_);
-  job.cancel();
+  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  const std::string xml = job->xml(), cookie = job->cookie();
+  drop_job(job, xml);
   beginning.unlock();
-  if (const std::string reason = why_move_must_wait(job.xml()); !reason.empty())
+  if (const std::string reason = why_move_must_wait(xml); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
   check_blocks();
   replace_unsynced_file(directory_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
-  if (absl::StrContains(job.xml(), "<memory model='virtio-mem'")) starts_late_ = true;
-  offered_xml_ = hardware_of(job);
+  if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
+  offered_xml_ = hardware_of(xml);
   proto::DomainOffer offer;
   offer.set_live_xml(Owners::note_at_source(uri_, uuid_, directory_));
   disks_.add_to(offer);
   *offer.mutable_variables() = variables::copy_of(offered_xml_);
   offered_variables_ = offer.variables().content();
-  offer.set_xml(job.xml());
-  offer.set_cookie(job.cookie());
+  offer.set_xml(xml);
+  offer.set_cookie(cookie);
   return offer.SerializeAsString();
 }
 
@@ -91,17 +99,17 @@ void Outgoing::accept(std::string_view answer) {
 std::optional<Duration> Outgoing::quiet_stop() {
   cancel();
   const std::lock_guard beginning(beginning_);
-  SourceJob job(uri_, uuid_);
-  if (!job.is_running()) {
-    job.cancel();
+  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  if (!job->is_running()) {
+    drop_job(job, job->xml());
     return Duration();  // QEMU waited for its I/O when it stopped it
   }
   hold_.begin_quiet_stop();
   const Time began = now();
-  job.suspend();
-  job.cancel();
+  job->suspend();
+  job->cancel();
   const Duration stop = now() - began;
-  if (!job.is_running())
+  if (!job->is_running())
     throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
   hold_.end();
   return stop;
@@ -130,19 +138,17 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
   const std::lock_guard beginning(beginning_);
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
-  const auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
-  const std::string reason = hardware_of(begun->job()) != offered_xml_
-                                 ? "the domain was changed during its move"
-                                 : why_move_must_wait(begun->job().xml());
-  if (!reason.empty()) {
-    begun->job().cancel();
-    throw Error(Error::kConflict, "{}", reason);
-  }
+  auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
+  const std::string xml = begun->job().xml();
   try {
+    const std::string reason = hardware_of(xml) != offered_xml_
+                                   ? "the domain was changed during its move"
+                                   : why_move_must_wait(xml);
+    if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
     disks_.check_sizes();
     images_.keep(disks_.check_unchanged());
   } catch (const Error&) {
-    begun->job().cancel();
+    drop_job(begun, xml);
     throw;
   }
   begun->start(directory_, memory_.pages() * kPageSize, prepared_cookie_);
@@ -191,8 +197,7 @@ std::string Outgoing::why_libvirt_refuses(const std::string& name) {
   } catch (const Error& error) {
     return has_lasting_job(name) ? "" : error.what();
   }
-  for (const Time deadline = now() + 2s; has_lasting_job(name) && now() < deadline;)
-    std::this_thread::sleep_for(2ms);
+  await_end_of_job(name, 2s);
   return "";
 }
 

@@ -1,0 +1,43 @@
+"""A host loses power during the last step of a nightly backup, `virsh blockcommit --active`. The
+base image, a qcow2 on the shared storage, has grown since its host last described it. It is the very
+same file on every host, so the domain must be restarted.
+With `control`, the job has been aborted before."""
+
+# Breaks: H4, C4
+
+import sys
+
+import libvirt
+from common import attempt
+from disk_jobs import disk_xml, overlay_on, works, writer_image
+from harness import wait_for
+from small import A, run, soon
+from test_restart_gate import hosts_running, note_on
+
+
+def case(lab, fleet):
+    disk = writer_image(lab.layout.guests / "images/db.qcow2", "qcow2")
+    domain = fleet.start(A, "db", devices=disk_xml(disk, "qcow2"))
+    fleet.wait_until_listed({"db": A})
+    overlay_on(domain, disk.with_name("db.backup"))
+    domain.blockCommit("vda", None, None, 0, libvirt.VIR_DOMAIN_BLOCK_COMMIT_ACTIVE)
+    wait_for(lambda: "ready='yes'" in domain.XMLDesc(), 30)
+    if "control" in sys.argv:
+        domain.blockJobAbort("vda")
+    assert works(domain)
+    # Once the store has this label, it has the snapshot too.
+    lab.gangway("vm", "label", "db", "--group", "seen")
+    wait_for(lambda: lab.vms()["db"]["group"] == "seen")
+    # The host looks every 5 s. This only makes sure that the base grows after its last look.
+    lab.command("strike", "pause", A)
+    size = disk.stat().st_size
+    wait_for(lambda: "control" in sys.argv or disk.stat().st_size > size)
+    fleet.cut_power(A)
+    wait_for(lambda: hosts_running(fleet, "db") or "could run it;" in note_on(lab, "db"), 90)
+    if not soon(lambda: hosts_running(fleet, "db"), 10):
+        attempt(lab, "vm", "reboot", "db", timeout=10)
+    hosts = soon(lambda: hosts_running(fleet, "db"), 10)
+    return not hosts, f"it runs on {hosts}; {note_on(lab, 'db')}"
+
+
+run(case)

@@ -50,7 +50,7 @@ void check_role(const Message& message, const net::Identity& caller) {
 }
 
 Task<> send(net::HttpsStream& stream, http::status status, Response response, bool keep_alive,
-            const Server::Pace& pace) {
+            const Server::Pace& before_part) {
   if (response.body.size() > kPacedBytes) {
     response.length = response.body.size();
     const Buffer all = Buffer::copy_of(as_bytes(std::exchange(response.body, "")));
@@ -71,7 +71,7 @@ Task<> send(net::HttpsStream& stream, http::status status, Response response, bo
     const Buffer piece = co_await response.next_piece();
     for (size_t at = 0; at < piece.size(); at += kPacedBytes) {
       const size_t size = std::min(kPacedBytes, piece.size() - at);
-      if (pace) co_await pace(size);
+      co_await before_part(size);
       stream.allow(kIdleTime);
       sent += co_await asio::async_write(stream.tls, asio::buffer(piece.data() + at, size),
                                          use_awaitable);
@@ -141,6 +141,14 @@ Task<> Server::handshake(net::HttpsStream& stream) {
 
 Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,
                           bool is_brief) {
+  const auto check_certificate = [&] {
+    if (credentials_.is_revoked(caller))
+      throw Error(Error::kDenied, "{}'s certificate was revoked", caller.name);
+  };
+  const Pace before_part = [&](uint64_t bytes) -> Task<> {
+    if (pace_) co_await pace_(bytes);
+    check_certificate();  // an export can last for days
+  };
   Time sent_after = accepted;
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
@@ -160,9 +168,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
     Message& message = parser.get();
     Response response;
     const auto handle = [&]() -> Task<> {
-      if (credentials_.is_revoked(caller)) {
-        throw Error(Error::kDenied, "{}'s certificate was revoked", caller.name);
-      }
+      check_certificate();
       check_role(message, caller);
       check_origin(message);
       const Request request{caller, message.method_string(), message.target(),
@@ -178,7 +184,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
     }
     sent_after = now();
     keep_alive = !is_brief && message.keep_alive() && status != http::status::forbidden;
-    co_await send(stream, status, std::move(response), keep_alive, pace_);
+    co_await send(stream, status, std::move(response), keep_alive, before_part);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/file.h>
 
 #include <map>
 #include <sstream>
@@ -213,6 +214,10 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
 }
 
 size_t Authority::revoke(const std::string& name, Which which) const {
+  // The list is read and replaced, so revocations take turns. This file is never replaced.
+  const File turn = File::open(directory_ / "issued.txt", O_RDWR);
+  if (::flock(turn.descriptor(), LOCK_EX) != 0)
+    throw Error(Error::kFailed, "cannot lock issued.txt in {}", directory_.string());
   std::vector<uint64_t> serials;
   std::istringstream issued(read_file(directory_ / "issued.txt"));
   std::string holder;

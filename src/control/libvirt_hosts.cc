@@ -285,11 +285,13 @@ Names LibvirtHosts::silent(Names hosts, Time since) const {
   return hosts;
 }
 
-std::vector<std::string> LibvirtHosts::inactive_domains(const proto::DrainRecord& drain) const {
-  std::vector<std::string> domains;
+std::vector<std::string> LibvirtHosts::inactive_domains(
+    const proto::DrainRecord& drain, const std::vector<std::string>& earlier) const {
+  std::vector<std::string> domains = earlier;
   for (const std::string& host : records_.hosts_in(drain)) {
     const auto& answer = value_at(listed_, host).answer;
-    if (!answer) continue;
+    if (!answer || !answer->error().empty()) continue;
+    std::erase_if(domains, [&](const std::string& each) { return each.ends_with(" on " + host); });
     for (const std::string& name : answer->inactive()) {
       if (domains.size() < kMaxInactive) domains.push_back(excerpt(name) + " on " + host);
     }

@@ -54,7 +54,9 @@ class LibvirtHosts {
   std::string why_ledger_is_incomplete(const std::string& host) const;  // or may be
   std::string why_in_use(const proto::DrainRecord& drain) const;  // by what a libvirt has said
   Names silent(Names hosts, Time since) const;  // those that have given no list since then
-  std::vector<std::string> inactive_domains(const proto::DrainRecord& drain) const;
+  // What `earlier` has of a host stays, unless that host has given its list.
+  std::vector<std::string> inactive_domains(const proto::DrainRecord& drain,
+                                            const std::vector<std::string>& earlier = {}) const;
 
   bool has_libvirt(const std::string& host) const;
   bool may_run_domains(const std::string& host) const;  // with or without Gangway

@@ -28,6 +28,7 @@ class Reconciler {
 
   // Administrators' changes are checked against each other's results, so they take turns.
   Task<Semaphore::Permit> await_turn();
+  Time last_withdrawal = Time::min();  // an uncordon, or the cancellation of a drain
   OtherDrains other_drains(const std::string& drain) const;
   std::string drain_of(const std::string& guest) const;  // the open one, or nothing
   Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long

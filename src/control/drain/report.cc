@@ -140,6 +140,9 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   if (!progress.ParseFromString(drain.summary())) {
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
+  const auto inactive = cluster.libvirt.inactive_domains(
+      drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
+  progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());
   std::string reason = why_not_safe(cluster, drain, evidence);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.
   if (reason.empty() && !progress.safe_to_switch_off()) {

@@ -57,6 +57,10 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
   if (drain.has_trial()) return "a trial empties no host";
   const Names hosts = records.hosts_in(drain);
   if (hosts.empty()) return "the ledger knows of no host there";
+  for (const std::string& place : drain.places()) {
+    if (records.hosts_in(place).empty() && !hosts.contains(place))
+      return fmt::format("the ledger no longer knows {}", place);
+  }
   if (const size_t guests = records.guests_in(drain).size(); guests > 0) {
     return fmt::format("{} {} there", guests, guests == 1 ? "guest is" : "guests are");
   }

@@ -92,6 +92,7 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
       throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);
     }
   }
+  if (!request.cordoned()) reconciler->last_withdrawal = now();
   for (const auto& place : request.places()) {
     co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
       proto::PlaceRecord record = records_.place(place);

@@ -145,6 +145,9 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   drain.set_coordinator_term(term.number());
 
   const auto permit = co_await reconciler->await_turn();
+  // Its client may have given up meanwhile. One that is still waiting sends it again.
+  if (reconciler->last_withdrawal > asked)
+    throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   drain.set_started_after(ledger_.cache.revision());
   std::string id = drain.gang().id();
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
@@ -205,6 +208,7 @@ Task<api::Drain> DrainApi::watch_drain(api::WatchDrain request) {
 
 Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  if (request.action() == api::UpdateDrain::CANCEL) reconciler->last_withdrawal = now();
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     proto::DrainRecord drain = reconciler->record_of(request.id());
     const uint64_t old_cap = drain.cap_bits_per_second();

@@ -5,6 +5,7 @@
 #include "ledger/client/slow_request.h"
 #include "ledger/rules/reserve.h"
 #include "net/parse.h"
+#include "net/reply_digest.h"
 
 namespace gangway::ledger {
 namespace {
@@ -201,8 +202,10 @@ Task<Reply> Client::call(Request request, Duration slow, Urgent urgent, Duration
         throw Error(Error::kUnknown, "a control host sent a malformed reply");
     }
     kept_.erase(kept_as);
-    if (!kept_as.empty() && expected > 0)
-      kept_[kept_as] = {known.digest, reply.SerializeAsString()};
+    if (kept_as.empty() || expected == 0) co_return std::move(reply);
+    // Parsing drops the fields that this release does not know, and the digest covers those too.
+    if (stamp.withheld_bytes() == 0) known.bytes = net::serialize_reply(reply);
+    if (net::digest_of_reply(known.bytes) == known.digest) kept_[kept_as] = std::move(known);
     co_return std::move(reply);
   }
 }

@@ -1,37 +1,14 @@
 #include "ledger/server/pieces.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-#include <openssl/sha.h>
-
-#include "base/bytes.h"
+#include "net/reply_digest.h"
 
 namespace gangway::ledger {
-namespace {
-
-constexpr size_t kDigestBytes = 16;
-
-// Every control host must give the same bytes for the same reply.
-std::string serialize(const google::protobuf::MessageLite& reply) {
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream stream(&bytes);
-    google::protobuf::io::CodedOutputStream coded(&stream);
-    coded.SetSerializationDeterministic(true);
-    reply.SerializeToCodedStream(&coded);
-  }
-  return bytes;
-}
-
-}  // namespace
 
 void fit_to_terms(const proto::CallTerms& terms, google::protobuf::MessageLite& reply,
                   proto::StoreStamp& stamp) {
   if (terms.max_reply_bytes() == 0) return;
-  const std::string bytes = serialize(reply);
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(as_bytes(bytes).data(), bytes.size(), digest.data());
-  stamp.set_digest(digest.data(), kDigestBytes);
+  const std::string bytes = net::serialize_reply(reply);
+  stamp.set_digest(net::digest_of_reply(bytes));
   const size_t known = terms.known_digest() == stamp.digest()
                            ? std::min<size_t>(terms.known_bytes(), bytes.size())
                            : 0;

@@ -45,6 +45,41 @@ TEST_F(AnswersTest, ADrainThatJoinsAnotherHasItsOwnCordon) {
   });
 }
 
+TEST_F(AnswersTest, ADrainThatWasSlowToStartDoesNotUndoACancellation) {
+  test([&]() -> Task<> {
+    api::UpdateDrain cancellation;
+    cancellation.set_id((co_await start_held(request("r1"))).id());
+    cancellation.set_action(api::UpdateDrain::CANCEL);
+    std::optional<Semaphore::Permit> turn = co_await coordinator().reconciler()->await_turn();
+    TaskGroup repetition;
+    const auto repeat = [&]() -> Task<> {
+      EXPECT_EQ(co_await failure_of(drain_api().start_drain(request("r1"), "ada")),
+                Error::kUnknown);
+    };
+    repetition.start(repeat());
+    for (int i = 0; i < 2; ++i) co_await drain_api().confirmed_list();  // which come after it
+    co_await drain_api().update_drain(cancellation, "ada");
+    turn.reset();
+    co_await repetition.join();
+  });
+}
+
+TEST_F(AnswersTest, ADrainIsNotSafeOnceOneOfItsHostsIsForgotten) {
+  test([&]() -> Task<> {
+    api::DrainRequest both = request("r1-h01");
+    both.add_places("r1-h02");
+    api::WatchDrain watch;
+    const api::Drain drain = co_await finish(co_await start(both));
+    watch.set_id(drain.id());
+    EXPECT_TRUE(drain.safe_to_switch_off());
+    etcd::Transaction removal;
+    removal.writes[control_->ledger.hosts.key("r1-h02")] = std::nullopt;
+    co_await control_->ledger.lineage.transact(removal);
+    co_await coordinator().catch_up();
+    EXPECT_THAT((co_await drain_api().watch_drain(watch)).not_safe_because(), HasSubstr("r1-h02"));
+  });
+}
+
 TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
   test([&]() -> Task<> {
     const api::Drain open = co_await start_held(request("r1"));

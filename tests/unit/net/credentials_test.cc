@@ -54,6 +54,16 @@ TEST_F(CredentialsTest, RefusesAnotherAuthoritysCertificate) {
   EXPECT_FALSE(shake_hands(stranger, control_));
 }
 
+TEST_F(CredentialsTest, RevocationsAtOnceAllReachTheList) {
+  const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f", "g", "h"};
+  for (const std::string& name : names) issue({name, Role::kAdmin});
+  std::vector<std::jthread> revocations;
+  for (const std::string& name : names)
+    revocations.emplace_back([&] { EXPECT_NO_THROW(authority_.revoke(name)); });
+  revocations.clear();
+  for (const std::string& name : names) EXPECT_EQ(authority_.revoke(name), 0) << name;
+}
+
 TEST_F(CredentialsTest, RevocationReachesOldAndNewConnectionsOfEitherSigner) {
   Credentials other = issue({"h2", Role::kHost, "r1"});
   const Identity host = *shake_hands(host_, other);

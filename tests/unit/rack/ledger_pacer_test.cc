@@ -67,6 +67,19 @@ TEST_F(LedgerPacerTest, LongReplyComesInPiecesWithinTheShareAndOnlyOnce) {
   EXPECT_EQ(read(), assignments_.SerializeAsString());
 }
 
+TEST_F(LedgerPacerTest, ReplyWithAnUnknownFieldCanBeReadAgain) {
+  for (const int gangs : {14, 1}) {  // in pieces, and whole
+    assignments_.Clear();
+    for (int i = 0; i < gangs; ++i) assignments_.add_open_gangs(std::string(1000, 'a'));
+    // It lies inside a record, so the bytes of the reply shift.
+    proto::GuestRecord& guest = *assignments_.add_guests();
+    guest.set_owner("a1");
+    const std::string expected = assignments_.SerializeAsString();
+    guest.GetReflection()->MutableUnknownFields(&guest)->AddFixed32(9999, 1);
+    for (int i = 0; i < 3; ++i) EXPECT_EQ(read(), expected);
+  }
+}
+
 TEST_F(LedgerPacerTest, LongRequestLeavesNoFasterThanTheShareAllows) {
   assignments_.Clear();
   client_.stored_gangs = [] { return std::set{std::string(2 * ledger::kHostShare + 1, 'g')}; };

@@ -188,6 +188,7 @@ std::string Outgoing::obstacle() {
 // The job ends with its connection, since Confirm would undo a `virsh suspend` of that moment.
 std::string Outgoing::why_libvirt_refuses(const std::string& name) {
   constexpr Duration kTimeout = 10s;
+  const std::lock_guard trying(trying_);
   const std::unique_lock beginning(beginning_, std::try_to_lock);
   if (!beginning || hold_.exists() || has_lasting_job(name)) return "";
   try {

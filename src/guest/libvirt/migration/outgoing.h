@@ -87,6 +87,7 @@ class Outgoing final : public Departure {
   // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its
   // work then begins only with approach_pause().
   std::atomic<bool> starts_late_ = false;
+  std::mutex trying_;     // keeps two dry runs from taking each other's job for a move's
   std::mutex beginning_;  // keeps that job from making a move's Begin fail
   std::mutex mutex_;      // for the rest
   std::shared_ptr<Attempt> attempt_;

@@ -52,6 +52,8 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || (check(virDomainIsActive(domain.get())) != 0) != active) return std::nullopt;
   DomainHost::Description found{.stamp = stamp_of(domain), .in_transit = is_in_transit(domain)};
+  // If its start has just failed, it is no longer in transit, and yet has never run.
+  if (active && check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
   const pugi::xml_document live = parse_xml(xml_of(domain));
   found.definition = read_definition(live.first_child());
   proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();

@@ -6,6 +6,7 @@ import json
 import subprocess
 import time
 
+from harness import wait_for
 from virt import Hosts, qemu_processes
 
 from .client import CAP, CONTROL, RACKS, now, thread
@@ -51,6 +52,60 @@ class AimedAtGuests(Rounds):
         names = [victim["name"]]
         self.insist("prune", "POST /v1/images/prune", {"guests": names}, names=names, age=0)
         time.sleep(12)
+
+    def lose_a_host(self):
+        """Cuts the power of a host with guests. Returns it, and the guests that nobody deletes."""
+        places = {
+            name: copies[0][0]
+            for name, copies in self.inventory()["processes"].items()
+            if len(copies) == 1 and not name.startswith("extra")
+        }
+        self.strike("power-loss", host := self.random.choice(sorted(places.values())))
+        return host, [name for name in places if places[name] == host]
+
+    def has_process(self, name):
+        return name in self.inventory()["processes"]
+
+    def lasting_outage(self):
+        """A host stays off, in a drain and while the coordinator fails."""
+        drain = self.begin_drain([self.by_load()[0]], 20)
+        time.sleep(self.random.uniform(0, 5))
+        host, lost = self.lose_a_host()
+        self.storm(2, ["coordinator"], ["kill", "pause", "partition", "power-loss"])
+        self.await_restarts(host, lost, self.has_process)
+        self.finish(drain)
+
+    def no_majority_in_a_drain(self):
+        """For so long that the open moves would pause their guests."""
+        drain = self.begin_drain([self.by_load()[0]], 10)
+        for do in ("kill", "pause", "power-loss"):
+            time.sleep(self.random.uniform(2, 4))
+            self.strike(do, "store-quorum")
+            time.sleep(15)
+            self.lab.command("undo")
+            self.await_store()
+        self.finish(drain)
+
+    def write_off_a_host(self):
+        """With no probe, a dead host is confirmed off, cordoned and forgotten. Then it returns."""
+        self.imaged()
+        probe = self.lab.layout.power_probe
+        script = probe.read_text()
+        probe.write_text("#!/bin/sh\nexit 1\n")
+        host, lost = self.lose_a_host()
+        if not host.endswith("h04"):  # another client cordons those
+            self.drained.add(host)
+            self.cordon([host], True)
+        obeys = lambda verb: time.sleep(1) or self.cli(verb, "host", verb, host)["status"] == 0
+        wait_for(lambda: obeys("confirm-off"))
+        self.strike("kill", "coordinator", 2)
+        self.await_restarts(host, lost, self.has_process)
+        wait_for(lambda: obeys("forget"))
+        probe.write_text(script)
+        drain = self.begin_drain([self.by_load()[0]], 20)
+        self.strike("kill", "coordinator", 2)
+        self.lab.command("undo", "power-loss")
+        self.finish(drain)
 
     def full_and_slow_disks(self):
         source, target, _ = self.by_load()

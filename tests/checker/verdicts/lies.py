@@ -3,7 +3,7 @@
 import json
 
 from . import rules
-from .story import POWER, Story
+from .story import CONTROL, POWER, Story
 
 
 LIES = []
@@ -57,7 +57,9 @@ def a_guest_resumes_changed(r):
 
 @lie("A5")
 def a_guest_resumes_before_it_has_paused(r):
-    arrivals(r)[0][1]["monotonic_ns"] -= 3 * 10**8
+    guest, line = arrivals(r)[0]
+    pause = r["logs"][guest][r["logs"][guest].index(line) - 1]
+    line["monotonic_ns"], pause["monotonic_ns"] = pause["monotonic_ns"], line["monotonic_ns"]
 
 
 @lie("A3")
@@ -192,6 +194,50 @@ misreport("H9", "checkup", dict(status=0), safe=False)
 misreport("H9", "trials", {}, left=["gangway-trial-1"])
 misreport("E13", "outcome", dict(promises="E13"), got=1)
 misreport("E9", "own-cap", {}, cap=10**6)
+misreport("C4", "outage", {}, down={"dom-1": ""})
+misreport("A1", "writer", {}, wrong=1)
+
+
+@lie("A1")
+def a_domain_resumes_changed(r):
+    assert r["domains"]
+    arrivals(r)[0][1]["sha256"] = "0"
+
+
+@lie("C1")
+def no_host_of_a_domain_had_failed(r):
+    assert r["domains"] and Story(r).restarts
+    r["lab"] = [e for e in r["lab"] if "do" not in e]
+
+
+@lie("C6")
+def reboots_of_domains_have_no_events(r):
+    assert r["domains"] and Story(r).restarts
+    for call in calls(r, "events"):
+        call["reply"]["events"] = [e for e in call["reply"]["events"] if e["kind"] != "rebooted"]
+
+
+@lie("H1")
+def domains_are_listed_only_at_rests(r):
+    assert r["domains"]
+    for call in calls(r, "vms"):
+        call["reply"]["vms"] = []
+
+
+@lie("H3")
+def a_running_domain_is_back_on_its_base_image(r):
+    assert any(act["what"] == "top" for act in r["acts"])
+    for found in r["rests"][-1]["libvirt"].values():
+        for copy in found["copies"].values():
+            copy["live_top"] = "base"
+
+
+@lie("E11")
+def pauses_are_not_listed(r):
+    assert arrivals(r)
+    for call in calls(r, "report"):
+        for move in call["reply"]["moves"]:
+            move.pop("stats", None)
 
 
 @lie("E1")
@@ -226,6 +272,102 @@ def cordons_have_no_events(r):
 def the_second_hook_ends_late(r):
     for run in sight(r, "hooks")["runs"]:
         run[1] += 60 * (run[0] == "after")
+
+
+def listed(r, name):
+    return [vm for call in calls(r, "vms") for vm in call["reply"]["vms"] if vm["name"] == name]
+
+
+def reported(r):
+    return [move for call in calls(r, "report") for move in call["reply"]["moves"]]
+
+
+@lie("A7")
+def guests_are_restored_to_another_state(r):
+    assert any(event.kind == "restored" for event in Story(r).restarts)
+    for _, line in arrivals(r):
+        line["sha256"] = "0"
+
+
+@lie("B3")
+def a_guest_is_missing_from_a_list(r):
+    assert r["members"]
+    vms = calls(r, "vms")[-1]["reply"]["vms"]
+    vms[:] = [vm for vm in vms if vm["name"] != "busy-0001"]
+
+
+@lie("F5")
+def a_deleted_guest_is_listed(r):
+    name = next(c["args"]["name"] for c in calls(r, "delete") if c["args"]["name"] in r["logs"])
+    calls(r, "vms")[-1]["reply"]["vms"].append(listed(r, name)[0])
+
+
+@lie("F2")
+def a_guest_is_listed_on_another_host(r):
+    assert r["members"]
+    for vm in listed(r, "busy-0001"):
+        vm["host"] = "c1-h01"
+
+
+@lie("D4")
+def an_image_is_dropped(r):
+    assert r["members"] and Story(r).commits["busy-0001"]
+    for vm in listed(r, "busy-0001"):
+        vm["image_hosts"] = []
+
+
+@lie("E3")
+def a_guest_is_moved_into_the_drained_rack(r):
+    assert reported(r)
+    for move in reported(r):
+        move["destination"] = move["source"]
+
+
+@lie("E12")
+def a_group_moves_all_at_once(r):
+    for move in [move for move in reported(r) if move["guest"].startswith("apart")] or [{}]:
+        move["opened_unix_ms"] -= 60_000
+
+
+@lie("E12")
+def guests_that_must_be_apart_share_a_host(r):
+    for line in r["logs"]["apart-1"] + r["logs"]["apart-2"]:
+        line["host"] = "r01-h01"
+
+
+@lie("E4")
+def a_safe_drain_exits_with_3(r):
+    next(c for c in calls(r, "report") if c["via"] == "cli" and c["status"] == 0)["status"] = 3
+
+
+def without_a_majority(r, seconds):
+    """A moment at which two control hosts had surely been down for that long."""
+    story = Story(r)
+    return next(
+        at
+        for at in (fault.until - 0.1 for fault in story.faults)
+        if sum(story.surely(c, at - seconds, at, (*POWER, "kill", "pause")) for c in CONTROL) > 1
+    )
+
+
+@lie("F10")
+def ready_without_a_majority(r):
+    at = without_a_majority(r, 1)
+    r["calls"].append(calls(r, "ready")[0] | dict(begin=at - 0.1, end=at))
+
+
+@lie("G3")
+def a_pause_begins_without_a_majority(r):
+    lines = r["logs"]["busy-0001"]
+    lines.append(lines[-1] | dict(event="pause", monotonic_ns=without_a_majority(r, 4) * 1e9))
+
+
+@lie("F11")
+def every_host_is_always_live(r):
+    assert any(f.do in POWER and f.until - f.since > 20 for f in Story(r).faults)
+    for call in calls(r, "status"):
+        for each in call["reply"]["hosts"] + call["reply"]["store"]:
+            each.update(live=True, healthy=True)
 
 
 def main(record):

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import itertools
+import json
 import random
 import re
 import subprocess
@@ -39,17 +40,25 @@ class Domains(Recorder):
             return None, "timed out"
         return done.returncode, (done.stdout + done.stderr).strip()
 
+    def witness(self, name):
+        """Has the lab's probe in QEMU log each run of that domain, and the hash of its memory."""
+        spec = dict(seed=1, name=name, number=1, log=str(self.lab.layout.guest_log(name)))
+        spec |= dict(witness=True, vms=dict(name=name, memory=32 << 20))
+        self.lab.layout.guest_spec(name).write_text(json.dumps(spec))
+
+    def definition(self, n, name):
+        image = self.lab.layout.guests / f"{name}.disk"
+        image.write_bytes(bytes(1 << 16))
+        return xml(name, devices=disk(image) if n < 3 else "")
+
     def prepare(self):
         self.r |= dict(acts=[], doubles=[], domains={}, present=[])
         self.meant = dict.fromkeys(self.NAMES, "running")
         hosts, self.numbers = Hosts(self.lab), itertools.count(1)
         self.uris = hosts.uris
         for n, name in enumerate(self.NAMES):
-            image = self.lab.layout.guests / f"{name}.disk"
-            image.write_bytes(bytes(1 << 16))
-            domain = hosts.connection(f"r01-h0{1 + n % 2}").defineXML(
-                xml(name, devices=disk(image) if n < 3 else "")
-            )
+            self.witness(name)
+            domain = hosts.connection(f"r01-h0{1 + n % 2}").defineXML(self.definition(n, name))
             domain.setAutostart(n % 2)
             domain.create()
             self.r["domains"][name] = dict(
@@ -181,8 +190,12 @@ class Domains(Recorder):
                     disks=re.findall(r"plugged-\d+\.disk", texts[0]),
                     live_title=first("<title>(.*)</title>", texts[-1]),
                     live_tenant=first('tenant="(\\w*)"', texts[-1]),
+                    **self.more_properties(texts[0], texts[-1]),
                 )
         return dict(libvirt=found)
+
+    def more_properties(self, definition, live):
+        return {}
 
     def fullest(self):
         counts = collections.Counter(vm["rack"] for vm in self.vms())

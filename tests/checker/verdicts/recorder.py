@@ -23,6 +23,7 @@ from .story import is_settled
 
 
 FREEZE, THAW = 0xC0045877, 0xC0045878
+RESTART_SECONDS = 60
 
 
 class Recorder(Client):
@@ -196,6 +197,14 @@ class Recorder(Client):
 
         for n in range(3):
             self.forever(reader(n), 0.12, always=True)
+
+    def await_restarts(self, host, lost, is_back):
+        """Waits for the guests that were lost with a host which stays off."""
+        deadline = now() + RESTART_SECONDS
+        while (down := [name for name in lost if not is_back(name)]) and now() < deadline:
+            time.sleep(1)
+        why = {vm["name"]: vm["last_error"] or vm["note"] for vm in self.vms()}
+        self.saw("outage", host=host, lost=lost, down={name: why.get(name) for name in down})
 
     def settled(self, vms, status):
         return is_settled(vms, status)

@@ -10,6 +10,7 @@ from pathlib import Path
 from harness import Lab, execute
 
 from .aimed import AimedAtDomains, AimedAtGuests
+from .fleets import Fleets
 from .intruders import Intruders
 from .operators import Operators
 from .sites import Sites
@@ -20,6 +21,7 @@ RUNS = {
         AimedAtGuests,
         "steered storm_of_hosts create_on_a_dead_host slow_drain_and_power_loss guests_die blackout",
     ),
+    "outages": (AimedAtGuests, "no_majority_in_a_drain lasting_outage write_off_a_host " * 2),
     "control": (AimedAtGuests, "storm_of_control members_down store_disks severed_links"),
     "disks": (AimedAtGuests, "old_disks every_replica_lost full_and_slow_disks hung_destination"),
     "requests": (
@@ -46,6 +48,11 @@ RUNS = {
         Operators,
         "commands_that_wait empty_ids deadlines obstacles one_host_is_too_few no_room"
         " caps_of_racks watch_the_page space_is_freed",
+    ),
+    "fleets": (
+        Fleets,
+        "owners_alone drain_calmly lasting_outages drain_with_dead_daemons outages_in_drains"
+        " drain_and_steer lasting_outages",
     ),
     "sites": (Sites, "hooks doctor_and_trials domains_that_must_stay"),
     "known-domains": (

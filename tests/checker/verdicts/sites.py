@@ -1,7 +1,6 @@
 """Rounds with a site's hooks, its doctor and its odd domains, and those behind the known issues."""
 
 import contextlib
-import json
 import os
 import subprocess
 import time
@@ -155,9 +154,6 @@ class Sites(AimedAtDomains):
     def held_in_a_move(self, moment, names=AimedAtDomains.DISKLESS):
         """Yields a domain whose QEMU stands at that moment of its move, and its source."""
         name, host = self.running_alone(names)
-        spec = dict(seed=1, name=name, number=1, log=str(self.lab.layout.guest_log(name)))
-        spec["vms"] = dict(name=name, memory=32 << 20)
-        self.lab.layout.guest_spec(name).write_text(json.dumps(spec))
         self.act(name, host, "state", "shut off", ["destroy", name])
         self.act(name, host, "state", "running", ["start", name])
         time.sleep(4)

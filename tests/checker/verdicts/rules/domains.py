@@ -39,6 +39,18 @@ def is_left_by_virsh(s, name, host, at):
     )
 
 
+def is_kept(s, name, host, copy, at):
+    """Whether that host has said that it keeps its definition, after it lost power within a second
+    of a change. It cannot know whether the store has that change."""
+    return not copy["autostart"] and any(
+        (e.kind, e.subject, e.actor) == ("kept", name, host) and loss.begin < e.at < at
+        for act in s.r["acts"]
+        if (act["domain"], act["host"]) == (name, host)
+        for loss in s.struck(act["begin"], act["end"] + 1, [host], POWER)
+        for e in s.events.values()
+    )
+
+
 def domains_do_as_their_owners_say(s):
     for at, name, hosts in s.r.get("doubles", ()):
         yield "A5 H4", at, f"libvirt had {name} running on {hosts}"
@@ -52,7 +64,12 @@ def domains_do_as_their_owners_say(s):
                 since, at, s.racks, POWER
             )
             idle = [host for host, copy in found["copies"].items() if copy["state"] == "shut off"]
-            spare = [host for host in idle if is_left_by_virsh(s, name, host, at)]
+            spare = [
+                host
+                for host in idle
+                if is_left_by_virsh(s, name, host, at)
+                or is_kept(s, name, host, found["copies"][host], at)
+            ]
             is_single = 1 in (len(found["copies"]), len(found["copies"]) - len(spare))
             if not is_single or not all(copy["persistent"] for copy in found["copies"].values()):
                 yield "B4 H3", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"

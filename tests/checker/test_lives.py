@@ -1,0 +1,74 @@
+"""Each excuse for a domain covers its own case, and no near miss."""
+
+import pytest
+
+from verdicts.rules.domains import is_kept
+from verdicts.rules.lives import domains_boot_only_with_cause, running_domains_are_listed
+from verdicts.story import Story
+
+A, B = "r01-h01", "r02-h01"
+
+
+def call(op, at, reply, **args):
+    return dict(op=op, args=args, begin=at, end=at + 0.1, ok=True, reply=reply)
+
+
+def story(calls, starts=((1, A),), faults=()):
+    lines = [
+        dict(event="start", monotonic_ns=at * 10**9, host=host, pid=at) for at, host in starts
+    ]
+    record = dict(racks={}, unix=0, lab=[], acts=[], domains={"db": {}}, logs={"db": lines})
+    record["lives"] = {str(line["monotonic_ns"]): (100, None) for line in lines}
+    record["own_faults"] = [dict(do=do, hosts=[host], begin=40, end=45) for do, host in faults]
+    return Story(record | dict(calls=calls))
+
+
+@pytest.mark.parametrize(
+    "state, host, labelled, at, objections",
+    [
+        ("found", A, "db", 49, 0),
+        ("found", A, "db", 20, 1),
+        ("found", A, "another", 49, 1),
+        ("found", B, "db", 49, 1),
+        ("stopped", A, "db", 49, 1),
+    ],
+)
+def test_only_a_new_label_excuses_found(state, host, labelled, at, objections):
+    listing = call("vms", 50, dict(vms=[dict(name="db", state=state, host=host)]))
+    found = running_domains_are_listed(story([call("label", at, {}, name=labelled), listing]))
+    assert len(list(found)) == objections
+
+
+@pytest.mark.parametrize(
+    "fault, has_event, objections",
+    [
+        (("power-loss", A), True, 0),
+        (("power-loss", A), False, 1),
+        (("partition", A), True, 1),
+        (("power-loss", "r01-h02"), True, 1),
+    ],
+)
+def test_only_a_reported_loss_of_power_excuses_a_boot_elsewhere(fault, has_event, objections):
+    event = dict(sequence=1, kind="rebooted", subject="db", unix_ms=49_000)
+    calls = [call("events", 60, dict(events=[event] * has_event))]
+    found = domains_boot_only_with_cause(story(calls, ((1, A), (50, B)), [fault]))
+    assert len(list(found)) == objections
+
+
+@pytest.mark.parametrize(
+    "changed, fault, keeper, autostart, is_excused",
+    [
+        (39.5, "power-loss", A, False, True),
+        (30, "power-loss", A, False, False),
+        (39.5, "kill", A, False, False),
+        (39.5, "power-loss", B, False, False),
+        (39.5, "power-loss", A, True, False),
+    ],
+)
+def test_only_a_late_change_excuses_a_kept_definition(
+    changed, fault, keeper, autostart, is_excused
+):
+    event = dict(sequence=1, kind="kept", subject="db", actor=keeper, unix_ms=49_000)
+    told = story([call("events", 60, dict(events=[event]))], faults=[(fault, A)])
+    told.r["acts"] = [dict(domain="db", host=A, begin=changed, end=changed + 0.1)]
+    assert is_kept(told, "db", A, dict(autostart=autostart), 70) == is_excused

@@ -1,0 +1,146 @@
+"""What the probe in a domain's QEMU saw, whether lost guests return, and how long pauses last."""
+
+from ..story import CONTROL, POWER
+from .drains import span
+from .operators import LIST_LAG
+
+MAX_PAUSE = 5  # seconds, as every round asks
+PAUSE_SLACK = 1  # seconds, for a busy machine and for the witness's hashes
+
+
+def domain_logs(s):
+    return {name: s.r["logs"][name] for name in s.r.get("domains", ()) if name in s.r["logs"]}
+
+
+def domains_arrive_unchanged(s):
+    for name, lines in domain_logs(s).items():
+        last = None
+        for line in lines:
+            if line["event"] == "pause":
+                last = line
+            elif line.get("loaded") and last and line.get("sha256") != last.get("sha256"):
+                at = line["monotonic_ns"] / 1e9
+                yield "A1", at, f"{name} resumed on {line['host']} with other memory than it had"
+    for it in s.saw("writer"):
+        if it.wrong or it.failed:
+            yield "A1 B4", it.at, f"{it.guest} had {it.wrong} wrong reads and {it.failed} errors"
+
+
+def domains_boot_only_with_cause(s):
+    for name in domain_logs(s):
+        acts = [act for act in s.r["acts"] if act["domain"] == name]
+        for before, it in zip(s.instances[name], s.instances[name][1:]):
+            if it.first["event"] != "start" or any(
+                act["verb"] == "start" and act["begin"] < it.born < act["end"] + 5 for act in acts
+            ):
+                continue
+            has_event = any(e.subject == name and before.born < e.at < it.born for e in s.restarts)
+            # A suspended domain moves without running, so its log does not show its last host.
+            ends = {
+                m.destination
+                for m in s.moves.values()
+                if m.guest == name and before.born < (m.handed_over or 0) + 1 and m.opened < it.born
+            }
+            if not has_event and not s.struck(before.born, it.born, [it.host], POWER):
+                yield "C6 H3", it.born, f"{name} was booted on {it.host}, with no event"
+            elif not (
+                s.struck(before.born, it.born, [before.host, it.host], POWER)
+                or s.struck(before.born, it.born, ends)  # recovery.md, "Before the commit"
+            ):
+                yield "B4 C1 H3", it.born, f"{name} was booted on {it.host}, and was never lost"
+
+
+def running_domains_are_listed(s):
+    """A domain that gets another tenant is taken up again, and is `found` for a moment."""
+    for name in domain_logs(s):
+        for it in s.instances[name]:
+            for call, vms in s.lists:
+                since = call.begin - LIST_LAG
+                if any(begin < since and call.end < end for begin, end in it.runs):
+                    vm = vms.get(name, {})
+                    listed = vm.get("state"), vm.get("host")
+                    is_relabelled = listed == ("found", it.host) and any(
+                        c.args["name"] == name and since < c.end and c.begin < call.end
+                        for c in s.calls["label"]
+                    )
+                    if listed == ("running", it.host) or is_relabelled:
+                        continue
+                    if not s.struck(since, call.end):
+                        yield "H1 F2", call.end, f"{name} runs on {it.host}, and is listed as {listed}"
+
+
+def lost_guests_return(s):
+    for it in s.saw("outage"):
+        for name, why in it.down.items():
+            promises = "C4 H4" if "domains" in s.r else "C4"
+            yield promises, it.at, f"{name} stayed down while {it.host} was off: {why}"
+
+
+def pauses(s):
+    """(move, seconds) for each committed move whose pause and resume are in its guest's log."""
+    for guest, commits in s.commits.items():
+        for move in commits:
+            for it in s.instances.get(guest, ()):
+                is_arrival = it.host == move.destination and it.first.get("loaded")
+                is_meddled = any(
+                    act["domain"] == guest and act["begin"] < it.born and move.opened < act["end"]
+                    for act in s.r.get("acts", ())
+                    if act["what"] in ("state", "place")
+                )
+                if is_arrival and move.sha and move.paused < it.born < move.decided:
+                    if not is_meddled:
+                        yield move, it.born - move.paused
+
+
+def pauses_keep_their_limit_and_are_reported(s):
+    for move, seconds in pauses(s):
+        ends, until = [move.source, move.destination, *CONTROL], move.paused + seconds
+        if seconds > MAX_PAUSE + PAUSE_SLACK and not s.struck(move.paused - 5, until, ends):
+            yield "C3", until, f"{move.guest} was paused for {seconds:.1f} s"
+        reported = getattr(move, "stats", {}).get("pause_us", 0) / 1e6
+        if not reported or seconds > reported + PAUSE_SLACK:
+            text = f"{move.guest} was paused for {seconds:.2f} s, and the report says {reported} s"
+            yield "E11", until, text
+
+
+def running_domains_keep_their_changes(s):
+    """domains.py looks only at the definitions."""
+    for rest in s.r["rests"] if "acts" in s.r else ():
+        last = {
+            (act["domain"], act["what"]): act
+            for act in sorted(s.r["acts"], key=lambda act: act["end"])
+            if act["end"] < rest["at"]
+        }
+        for (name, what), act in last.items():
+            for host, copy in rest["libvirt"][name]["copies"].items():
+                live = copy.get(f"live_{what}", act["value"])
+                is_for_both = act["ok"] and what != "title"  # one round edits only the definition
+                if is_for_both and copy["state"] != "shut off" and live != act["value"]:
+                    yield "H3 B4", act["end"], f"{name} runs on {host} with the {what} {live!r}"
+
+
+def only_suspended_domains_are_refused_as_such(s):
+    for drain in s.sightings:
+        begin, end, last = span(s, drain)
+        for refusal in last["refusals"] if "acts" in s.r else ():
+            states = [
+                act
+                for act in s.r["acts"]
+                if (act["domain"], act["what"]) == (refusal["guest"], "state")
+                and act["begin"] < end
+            ]
+            settled = [n for n, act in enumerate(states) if act["ok"] and act["end"] < begin]
+            lately = states[max(settled, default=0) :]
+            if "suspended" in refusal["reason"] and all(a["value"] != "paused" for a in lately):
+                yield "E6", end, f"nobody suspended {refusal['guest']}: {refusal['reason']}"
+
+
+RULES = (
+    domains_arrive_unchanged,
+    domains_boot_only_with_cause,
+    running_domains_are_listed,
+    lost_guests_return,
+    pauses_keep_their_limit_and_are_reported,
+    running_domains_keep_their_changes,
+    only_suspended_domains_are_refused_as_such,
+)

@@ -270,3 +270,36 @@ Both excuses have tests of their near misses. A round whose drain is refused as 
 | held | 78 | B1 A1 A3 A4 A7 A11 A12 B2 B3 B5 C1 C2 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D4 D5 D6 E1 E3 E5 E6 E7 E8 E9 E11 E12 E13 E14 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F10 F11 F12 G1 G2 G3 G4 G5 H5 H6 H7 H8 H9 H10 I1 I3 I4 I5 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
 
 The tool also files the two new rounds under B1, because a fault of the round before was under 30 s old. Both show with no fault.
+
+## The sixth check, of commit `d1dccb00`
+
+A sixth independent checker made every record with seed 9601, at loads of up to 420 on 32 cores. It added the runs `fleets` (also with 9602 and 9604) and `outages` (also with 9602), and more storms of `hosts` (9603).
+In all: 105212 requests, 195 drains, 467 faults, 1426 commits. No record showed a wrong byte, a doubled guest, a changed outcome, a false "safe" or a passed cap.
+
+The checker itself had these gaps. The rules object to each lie that was written for them.
+
+- **Domains kept no logs**, outside the campaigns and three rounds. So no rule saw their memory, their boots or their pauses. All have the lab's witness now, and in `fleets` they write to their disks and check them.
+- **A host's power nearly always returned** before anything was demanded, so C4 and H4 could hardly fail. In the new rounds it stays off until its guests run elsewhere.
+- **No drain of `hosts` or `control` lacked the store's majority for the 4 s** that the rule of G3 needs. `no_majority_in_a_drain` takes it away for 15 s.
+- No rule compared a pause with its report, or read a refusal's reason. No lie had tried the rules of A7, B3, D4, E3, E4, E12, F5, F10, F11 or G3. Many other objections still have no lie.
+- A script's list of promises was misread if it had commas, so promises that open scripts break were called held.
+- Not mended: `uncordon_and_drain_again` no longer lifts its cordon, since an open drain refuses that.
+
+| round | what happened | promises |
+|---|---|---|
+| `outages_in_drains`, `storm_of_hosts` and two more | **New:** a move whose source failed just after the pause was reported with no pause. In a script a guest stood still for 7.7 s, and `pauses_over_limit` was 0 | E11, B1 |
+| `outages_in_drains`, `drain_with_everything` | **New:** a drain met a domain in the downtime of `virsh migrate`, and refused it as one that had arrived suspended. A script shows it with no fault | E6 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `drain_with_power_loss` | **The rule was wrong.** A host failed 0.4 s after a change. It kept its definition and said so, as documented. The domain was booted with that change | B4, H3 |
+| `drain_with_dead_daemons` | **The new rule was wrong.** A domain that has just got another tenant is `found` for a moment | H1, F2 |
+
+Both excuses have tests of their near misses. `fleets` 9603 was stopped after four rounds for lack of time, and was not judged. In it a broken `virsh migrate` left an empty QEMU, for which two drains waited a minute and ended as not safe.
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 5 | B1 E6 E11 H1 H2 |
+| broken (script) | 18 | A2 A5 A8 A9 A10 B3 B4 B5 E1 E3 F1 G1 G2 H3 H4 H5 H9 I2. Those scripts were not run; I2 has no round, and the others held in these records |
+| not exercised | 1 | A13 |
+| held | 72 | A1 A3 A4 A6 A7 A11 A12 B2 C1 C2 C3 C4 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D4 D5 D6 E2 E4 E5 E7 E8 E9 E10 E12 E13 E14 E15 E16 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 F12 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I5 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+"Held" speaks only of these records. The README's known issues also break C4 (a pull backup) and E10 (the dry run), but their scripts do not name those promises.

@@ -119,4 +119,5 @@ def open_defects():
             usual, exceptions = BREAKS.get(script.parent.name, ("", {}))
             fitting = [promises for part, promises in exceptions.items() if part in script.stem]
             named = re.findall(r"(?m)^# Breaks: (.*)", text)
-            yield f"{script.parent.name}/{script.stem}", [usual, *fitting, *named][-1].split()
+            promises = re.findall(r"[A-J]\d+", [usual, *fitting, *named][-1])
+            yield f"{script.parent.name}/{script.stem}", promises

@@ -42,8 +42,10 @@ def is_left_by_virsh(s, name, host, at):
 def is_kept(s, name, host, copy, at):
     """Whether that host has said that it keeps its definition, after it lost power within a second
     of a change. It cannot know whether the store has that change."""
-    return not copy["autostart"] and any(
-        (e.kind, e.subject, e.actor) == ("kept", name, host) and loss.begin < e.at < at
+    return any(
+        (e.kind, e.subject, e.actor) == ("kept", name, host)
+        and loss.begin < e.at < at
+        and not copy["autostart"]
         for act in s.r["acts"]
         if (act["domain"], act["host"]) == (name, host)
         for loss in s.struck(act["begin"], act["end"] + 1, [host], POWER)

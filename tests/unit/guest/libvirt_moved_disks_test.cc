@@ -39,5 +39,18 @@ TEST(MovedDisks, AreNotThoseThatTheOwnerHasChosenForTheNextBoot) {
   EXPECT_EQ(with_moved_disks(edited, saved, kBase), edited);
 }
 
+TEST(MovedDisks, AreMendedInADefinitionThatHasMissedThem) {
+  const std::string copy = domain("raw", "<source file='/copy'/>");
+  EXPECT_THAT(with_missed_disks(kBase, kBase, {}, copy), HasSubstr("/copy"));
+  // A daemon that has died wrote this one, which is not known any more.
+  EXPECT_THAT(with_missed_disks(kBase, copy, {}, kOverlay), HasSubstr("/overlay"));
+  EXPECT_EQ(with_missed_disks(kBase, kBase, {}, "<domain/>"), kBase);
+}
+
+TEST(MovedDisks, AreNotMendedInADefinitionThatOthersHaveEdited) {
+  const std::string edited = domain("raw", "<source file='/other'/>");
+  EXPECT_EQ(with_missed_disks(edited, kBase, {}, kOverlay), edited);
+}
+
 }  // namespace
 }  // namespace gangway::guest::libvirt

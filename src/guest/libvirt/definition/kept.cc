@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <thread>
 
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/moved_disks.h"
@@ -25,6 +26,7 @@ constexpr char kCopies[] = "/var/lib/libvirt/gangway";
 // The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
 constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;
 constexpr size_t kMaxCheckpointsXml = kMiB;
+constexpr Duration kSnapshotWait = 3s;  // the caller then tries again
 
 // libvirt writes a new file each time, which also changes the file's directory.
 uint64_t stamp_of_file(const Path& file) {
@@ -123,11 +125,26 @@ std::map<std::string, std::string> files_of_tpm(const Path& state) {
   return files;
 }
 
-// Afterwards libvirt has neither checkpoints nor a managed save of the domain.
+// Those that were made since the domain's QEMU started are the guest's own, and no definition's.
+std::vector<Checkpoint> earlier_checkpoints_of(const DomainHandle& domain) {
+  std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
+  const Path pid_file = Path(kStates) / fmt::format("{}.pid", virDomainGetName(domain.get()));
+  struct stat started{};
+  if (check(virDomainIsActive(domain.get())) == 0 || ::stat(pid_file.c_str(), &started) != 0)
+    return checkpoints;
+  std::erase_if(checkpoints, [&](const Checkpoint& checkpoint) {
+    const pugi::xml_document xml = parse_xml(
+        take(virDomainCheckpointGetXMLDesc(checkpoint.get(), VIR_DOMAIN_CHECKPOINT_XML_NO_DOMAIN)));
+    return xml.first_child().child("creationTime").text().as_llong() >= started.st_mtime;
+  });
+  return checkpoints;
+}
+
+// Afterwards libvirt has neither earlier checkpoints nor a managed save of the domain.
 std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
   const bool is_defined = check(virDomainIsPersistent(domain.get())) != 0;
   const bool is_saved = check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
-  const std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
+  const std::vector<Checkpoint> checkpoints = earlier_checkpoints_of(domain);
   if (!is_defined && !is_saved && checkpoints.empty()) return "";
   std::string where = keep_copy(domain, uuid, checkpoints);
   if (is_saved) where += ", and its managed save is " + set_managed_save_aside(domain).string();
@@ -138,15 +155,44 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
   return where;
 }
 
-// libvirt's hook keeps the last XML of an arrival that has stopped before it was defined.
-std::string as_it_ran(virConnectPtr connection, const std::string& uuid, const std::string& xml,
-                      const proto::SavedDomain& saved) {
+// libvirt's hook keeps the last XML of an arrival that has stopped before it was defined. Without
+// that, a domain that does not run has no disks here.
+std::string as_it_ran(virConnectPtr connection, const std::string& uuid) {
   if (const DomainHandle domain = find_domain(connection, uuid)) {
-    const std::string live = xml_of(domain, VIR_DOMAIN_XML_SECURE);
-    if (parse_xml(live).child("domain").attribute("id")) return with_moved_disks(xml, saved, live);
+    std::string live = xml_of(domain, VIR_DOMAIN_XML_SECURE);
+    if (parse_xml(live).child("domain").attribute("id")) return live;
   }
   const Path last = Path(kBesideLibvirt) / (uuid + ".last");
-  return fs::exists(last) ? with_moved_disks(xml, saved, read_file(last)) : xml;
+  return fs::exists(last) ? read_file(last) : "<domain/>";
+}
+
+// A snapshot chooses the definition that it will change as it begins, and moves the running disks
+// only as it ends. Neither defining a domain nor reading its XML waits for it.
+void await_snapshot(const DomainHandle& domain) {
+  if (!domain) return;
+  const Path file = Path(kStates) / fmt::format("{}.xml", virDomainGetName(domain.get()));
+  constexpr Duration kInterval = 10ms;
+  for (Duration waited{}; waited < kSnapshotWait; waited += kInterval) {
+    pugi::xml_document status;
+    status.load_file(file.c_str());
+    if (!status.select_node("domstatus/job[@async='snapshot']")) return;
+    std::this_thread::sleep_for(kInterval);
+  }
+  throw Error(Error::kUnknown, "libvirt is making a snapshot of it");
+}
+
+// Mends what began before the definition `written` existed. libvirt itself sees to what begins
+// later, once the definition and the running domain agree.
+void catch_up(virConnectPtr connection, const std::string& uuid, const DomainHandle& domain,
+              std::string written, const proto::SavedDomain& saved) {
+  while (true) {
+    await_snapshot(domain);
+    const std::string defined = xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE);
+    std::string wanted = with_missed_disks(defined, written, saved, as_it_ran(connection, uuid));
+    if (wanted == defined || wanted == written) return;
+    const DomainHandle mended(check(virDomainDefineXML(connection, wanted.c_str())));
+    written = std::move(wanted);
+  }
 }
 
 }  // namespace
@@ -207,15 +253,12 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
                                const std::string& xml, const proto::SavedDomain& saved) {
   const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
   DomainHandle domain = find_domain(connection, uuid);
+  if (!xml.empty()) await_snapshot(domain);
   const std::string kept = domain ? set_aside(domain, uuid) : "";
   if (!xml.empty()) {
-    // A snapshot just before the definition exists would be missed, so this looks again after it.
-    for (std::string defined, wanted = as_it_ran(connection, uuid, xml, saved);
-         wanted != defined;) {
-      domain.reset(check(virDomainDefineXML(connection, wanted.c_str())));
-      defined = wanted;
-      wanted = as_it_ran(connection, uuid, defined, saved);
-    }
+    const std::string wanted = with_moved_disks(xml, saved, as_it_ran(connection, uuid));
+    domain.reset(check(virDomainDefineXML(connection, wanted.c_str())));
+    catch_up(connection, uuid, domain, wanted, saved);
     check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   } else if (domain && check(virDomainIsPersistent(domain.get())) != 0) {
     // The firmware's variables and the TPM's state may be on storage that the new host shares.
@@ -236,7 +279,10 @@ bool complete_definition(virConnectPtr connection, const std::string& uuid,
                          const proto::SavedDomain& saved) {
   const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
   const DomainHandle domain = find_domain(connection, uuid);
+  await_snapshot(domain);
   if (!domain || check(virDomainIsPersistent(domain.get())) == 0) return false;
+  // It may be the work of a daemon that died before it had caught up.
+  catch_up(connection, uuid, domain, unpack_xml(saved), saved);
   if (saved.autostart()) check(virDomainSetAutostart(domain.get(), 1));
   sync_definitions();
   for (const std::string& checkpoint : checkpoints) {

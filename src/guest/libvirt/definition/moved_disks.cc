@@ -85,4 +85,24 @@ std::string with_moved_disks(const std::string& xml, const proto::SavedDomain& s
   return has_moved ? print_xml(next.child("domain")) : xml;
 }
 
+std::string with_missed_disks(const std::string& defined, std::string_view written,
+                              proto::SavedDomain saved, std::string_view live_xml) {
+  const pugi::xml_document next = parse_xml(defined), live = parse_xml(live_xml);
+  const pugi::xml_document before = parse_xml(written);
+  const auto is_missed = [&](pugi::xml_node disk, pugi::xml_node running) {
+    for (const pugi::xml_node old : before.child("domain").child("devices").children("disk")) {
+      if (target_of(old) == target_of(disk) && location_of(old) == location_of(disk)) return true;
+    }
+    while ((running = running.child("backingStore")).child("source")) {
+      if (location_of(running) == location_of(disk)) return true;
+    }
+    return false;
+  };
+  visit_differing(live.child("domain"), next.child("domain"),
+                  [&](pugi::xml_node disk, pugi::xml_node running) {
+                    if (!is_missed(disk, running)) saved.add_other_disks(target_of(disk));
+                  });
+  return with_moved_disks(defined, saved, live_xml);
+}
+
 }  // namespace gangway::guest::libvirt

@@ -16,4 +16,9 @@ void note_other_disks(pugi::xml_node live, pugi::xml_node next, proto::SavedDoma
 std::string with_moved_disks(const std::string& xml, const proto::SavedDomain& saved,
                              std::string_view live_xml);
 
+// The same for a definition that exists, and that others may have edited. A disk follows only if it
+// is where `written` has it, or is a backing file of the running disk.
+std::string with_missed_disks(const std::string& defined, std::string_view written,
+                              proto::SavedDomain saved, std::string_view live_xml);
+
 }  // namespace gangway::guest::libvirt

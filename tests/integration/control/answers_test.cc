@@ -59,6 +59,8 @@ TEST_F(AnswersTest, ADrainThatWasSlowToStartDoesNotUndoACancellation) {
     repetition.start(repeat());
     for (int i = 0; i < 2; ++i) co_await drain_api().confirmed_list();  // which come after it
     co_await drain_api().update_drain(cancellation, "ada");
+    racks_->hold_moves = false;
+    co_await eventually([&] { return coordinator().records().open_drains().empty(); });
     turn.reset();
     co_await repetition.join();
   });

@@ -10,7 +10,7 @@ from pathlib import Path
 import libvirt
 import pytest
 import slow_disk
-from domains import Fleet, disk
+from domains import Fleet, disk, xml
 from gangway_lab import linux, processes
 from harness import needs_root, wait_for
 from last_rounds import Guest, in_last_rounds, patient_fleet
@@ -236,6 +236,10 @@ def test_storage_that_hangs_keeps_only_its_own_domains(lab):
         <target dev='hdc'/><readonly/></disk>"""
     for host in fleet.uris:
         image(local(lab, host) / "isos/tools.iso", "tools")
+    for host in set(fleet.uris) - {
+        SOURCE
+    }:  # a destination compares each disk with its own domains'
+        fleet.connection(host).defineXML(xml(f"on-{host}", devices=cd))
     start_all(fleet, {"app": disk(image(lab.layout.guests / "app.img", "")), "old": cd})
     with contextlib.ExitStack() as stack:
         for host in set(fleet.uris) - {SOURCE}:

@@ -1,34 +1,20 @@
 #include "guest/libvirt/definition/check_needs.h"
 
-#include <fstream>
 #include <map>
 #include <sstream>
 
 #include "base/file.h"
+#include "guest/libvirt/definition/mounts.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt {
 namespace {
 
-// It touches none of them.
-std::set<Path> mount_points() {
-  std::set<Path> points;
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    std::string skipped, point;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> point;
-    points.insert(point);
-  }
-  return points;
-}
-
 // A directory of the root file system stands for itself, since it may be a link to a mount.
-std::string storage_of(const Path& place, const std::set<Path>& mounts) {
-  for (Path above = place; above.has_relative_path(); above = above.parent_path()) {
-    if (mounts.contains(above)) return above;
-  }
-  return place;
+std::string storage_of(const Path& place, const Mounts& mounts) {
+  const Path point = mounts.point_above(place);
+  return point.empty() ? place : point;
 }
 
 // Any host can have these needs asked. So the answer about a path that no domain could use must not
@@ -55,7 +41,7 @@ std::string why_unmet(Needs& host, const std::string& need, const Allowed& allow
 
 std::vector<std::string> check_needs(Connection& connection, const std::vector<std::string>& needs,
                                      const Allowed& allowed) {
-  const std::set<Path> mounts = mount_points();
+  const Mounts mounts;
   std::map<std::string, std::map<size_t, std::string>> by_storage{
       {"", {}}};  // libvirtd comes first
   for (size_t i = 0; i < needs.size(); ++i) {

@@ -5,23 +5,27 @@
 #include <algorithm>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/mounts.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
 
-std::optional<FileId> id_of_disk(virConnectPtr connection, pugi::xml_node source) {
+Path path_of_disk(virConnectPtr connection, pugi::xml_node source) {
   if (!source.attribute("volume"))
-    return file_id(source.attribute("file").as_string(
-        source.attribute("dev").as_string(source.child_value())));
+    return source.attribute("file").as_string(
+        source.attribute("dev").as_string(source.child_value()));
   try {
-    return file_id(path_of_volume(connection, source));
+    return path_of_volume(connection, source);
   } catch (const Error&) {
-    return std::nullopt;  // a stopped domain may name a volume that is gone
+    return {};  // a stopped domain may name a volume that is gone
   }
 }
 
-std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std::string& uuid) {
+// It has all that are on that device.
+std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std::string& uuid,
+                                             dev_t device) {
+  const Mounts mounts;
   std::map<FileId, OthersDisk> disks;
   if (connection == nullptr) return disks;
   virDomainPtr* domains = nullptr;
@@ -36,7 +40,7 @@ std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std
     for (const auto& found :
          other.select_nodes("domain/devices/disk[not(shareable)]//source|domain/os/"
                             "nvram[text()]|domain/os/nvram/source")) {
-      const auto id = id_of_disk(connection, found.node());
+      const auto id = mounts.file_id_beside(path_of_disk(connection, found.node()), device);
       if (!id || (disks.contains(*id) && disks[*id].is_written)) continue;
       disks[*id] = {
           virDomainGetName(domain.get()),
@@ -86,9 +90,10 @@ std::string Neighbours::why_taken(const std::string& use, const Allowed& allowed
                   std::ranges::count(allowed, path) != 0)) {
     return "";
   }
-  if (!disks_) disks_ = disks_of_others(connection_, uuid_);
-  const auto other = disks_->find(*id);
-  if (other == disks_->end() || other->second.mark == mark) return "";
+  const dev_t device = id->first;
+  if (!disks_.contains(device)) disks_[device] = disks_of_others(connection_, uuid_, device);
+  const auto other = disks_[device].find(*id);
+  if (other == disks_[device].end() || other->second.mark == mark) return "";
   if (!writes && !other->second.is_written) return "";
   if (!is_base) {
     return fmt::format(
@@ -111,7 +116,7 @@ void refuse_others_disks(virConnectPtr connection, const std::string& uuid, pugi
 
 bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path) {
   const std::optional<FileId> id = file_id(path);
-  return id && disks_of_others(connection, uuid).contains(*id);
+  return id && disks_of_others(connection, uuid, id->first).contains(*id);
 }
 
 void refuse_others_bases(virConnectPtr connection, const std::string& uuid, pugi::xml_node domain,

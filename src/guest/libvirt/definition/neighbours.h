@@ -22,8 +22,8 @@ struct OthersDisk {
   std::string mark;
 };
 
-// This host's domains, but for the one with that UUID. It lists them once, so it should not live
-// long.
+// This host's domains, but for the one with that UUID. It lists them once for each device, so it
+// should not live long.
 class Neighbours {
  public:
   explicit Neighbours(virConnectPtr connection, std::string uuid = "")
@@ -36,7 +36,7 @@ class Neighbours {
  private:
   virConnectPtr connection_;
   const std::string uuid_;
-  std::optional<std::map<FileId, OthersDisk>> disks_;
+  std::map<dev_t, std::map<FileId, OthersDisk>> disks_;
 };
 
 // For all that the domain names but its backing files.

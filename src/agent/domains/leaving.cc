@@ -3,6 +3,20 @@
 #include "ledger/rules/call_times.h"
 
 namespace gangway::agent {
+namespace {
+
+// A slow call is sent twice, and the second is denied once the first has given the guest away.
+Task<> give_back(ledger::Client& ledger, std::string host, proto::ChangeGuest failure) {
+  const auto error = co_await try_await(ledger.change(failure, ledger::kCallTimeout));
+  if (!error) co_return;
+  if (error->kind() != Error::kDenied) throw Error(*error);
+  const proto::HostAssignments after = co_await ledger.assignments();
+  for (const proto::GuestRecord& guest : after.guests()) {
+    if (guest.definition().name() == failure.guest() && guest.owner() == host) throw Error(*error);
+  }
+}
+
+}  // namespace
 
 Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes) {
   const proto::HostAssignments assignments = co_await ledger.assignments();
@@ -18,7 +32,7 @@ Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes) {
       proto::ChangeGuest failure =
           ledger::report_request(self, name, instance, proto::ChangeGuest::Report::FAILED);
       failure.mutable_report()->set_reason("it is leaving the cluster");
-      co_await ledger.change(std::move(failure), ledger::kCallTimeout);
+      co_await give_back(ledger, self.host, std::move(failure));
       continue;
     }
     const auto after = co_await ledger.change(

@@ -71,7 +71,7 @@ While it asks that, the lab now keeps one guest from being stopped, so that one 
 
 ## The scripts of `tests/defects`
 
-Only the first of these was seen to fail. The others were found by reading.
+Only the first two of these were seen to fail, and [a defect of `gangwayd leave`](bugs/leave-fails-although-it-gave-the-domain-back.md). The others were found by reading.
 
 | scripts | cause | cure |
 |---|---|---|
@@ -84,11 +84,12 @@ Only the first of these was seen to fail. The others were found by reading.
 | single ones | A process id that another may get; a leader, a mirror's log or a rack's view that is not there for a moment; a file that goes between a list and a `stat` | Each waits for that thing |
 ## The end-to-end tests, read for what they wait for
 
-Only the first of these was seen to fail. The others were found by reading the tests beside the daemons' code.
+Only the first two of these were seen to fail, and [a defect of `gangwayd leave`](bugs/leave-fails-although-it-gave-the-domain-back.md). The others were found by reading the tests beside the daemons' code.
 
 | test | cause | cure |
 |---|---|---|
 | `test_no_rack_is_safe_while_an_accepted_backup_lacks_a_host` | `await_marks()` waited for three hosts of six. Another had no mark yet, and so could not dispute the backup | It waits for every host to save two marks, since the first may be an old one, and syncs their folders |
+| the same, and two others that drain after `store accept` | A host is live a little before its check-in ends its dispute, and until then its rack is not safe | `await_check_ins()` |
 | the backup that is restored as documented | It stopped accepting once all hosts were live, although one might dispute later | Every host has a later mark, and it waits for all three disputes |
 | all that restart daemons with other settings | They went on before the daemons were live. A drain could find no destination, and a host that then lost power could still be noted as unattended | `Fleet.restart()` waits until they are ready, live, and no longer noted. A new `Fleet` waits for its hosts too |
 | a probe that had called a live host off | It cut the power before that note had been taken back | It waits for that |

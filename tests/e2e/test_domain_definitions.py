@@ -15,7 +15,14 @@ from domains import Fleet, disk, xml
 from gangway_lab import linux, tables
 from harness import execute, needs_root, paused_in_a_drain, wait_for
 from test_domain_arrivals import drain_held, keep_writers_out, start
-from test_wrong_store import CONTROL, await_marks, disputing, exchange_store, status
+from test_wrong_store import (
+    CONTROL,
+    await_check_ins,
+    await_marks,
+    disputing,
+    exchange_store,
+    status,
+)
 from virt import Copy, has_no_job, incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -330,6 +337,7 @@ def test_an_accepted_backup_learns_from_libvirt_and_overwrites_nothing(lab):
     lab.gangway("store", "accept", status(lab)["store_id"])
     wait_for(lambda: "gone" not in lab.vms() and fleet.running() == {"edited": A, "restarted": A})
     wait_for(lambda: all(host["live"] for host in status(lab)["hosts"]))
+    await_check_ins(lab)
     fleet.drain("r01")
     assert not fleet.copies("gone")
     for name, host in fleet.running().items():

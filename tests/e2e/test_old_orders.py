@@ -11,7 +11,14 @@ from domains import Fleet
 from gangway_lab import linux
 from harness import BIN, etcdctl, needs_root, scenario, vms, wait_for
 from peer import message_types
-from test_wrong_store import CONTROL, await_marks, disputing, exchange_store, status
+from test_wrong_store import (
+    CONTROL,
+    await_check_ins,
+    await_marks,
+    disputing,
+    exchange_store,
+    status,
+)
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -85,6 +92,7 @@ def test_no_rack_is_safe_while_an_accepted_backup_lacks_a_host(lab):
     store = status(lab)["store_id"]
     lab.gangway("store", "accept", store)
     wait_for(lambda: sum(host["live"] for host in status(lab)["hosts"]) == 5)
+    await_check_ins(lab)
     assert "had other hosts" in lab.gangway("drain", "r03", status=3).stdout
 
     lab.gangway("store", "accept", store, "--no-hosts-missing")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, needs_root, scenario, vms, wait_for
-from test_wrong_store import CONTROL, await_marks, disputing
+from test_wrong_store import CONTROL, await_check_ins, await_marks, disputing
 
 
 @pytest.mark.long
@@ -63,6 +63,7 @@ def test_a_backup_is_restored_as_documented(lab):
     assert wait_for(lambda: status().get("store_id")) == store_id
     wait_for(lambda: len(disputing(lab)) == 3)
     lab.gangway("store", "accept", store_id)
-    wait_for(lambda: all(host["live"] for host in status()["hosts"]) and not disputing(lab))
+    wait_for(lambda: all(host["live"] for host in status()["hosts"]))
+    await_check_ins(lab)
     assert [lab.log(guest)[-1]["pid"] for guest in lab.vms()] == pids
     lab.drain("r01")

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import execute, scenario, vms, wait_for
+from harness import etcdctl, execute, scenario, vms, wait_for
 from https import Api
 from peer import message_types
 
@@ -50,6 +50,18 @@ def await_marks(lab):
     before = {disk: len(marks[disk]) for disk in disks}
     wait_for(lambda: note() or all(len(marks[disk]) >= before[disk] + 2 for disk in disks))
     subprocess.run(["sync", *disks], check=True)  # a daemon syncs the folder after the renaming
+
+
+def await_check_ins(lab):
+    """An accepted dispute is no longer listed. But it keeps its rack from being safe until its host
+    has checked in, which may be after that host is live."""
+
+    def stands():
+        reply = json.loads(etcdctl(lab, "get", "--prefix", "/gangway/disputes/", "-w", "json"))
+        values = (base64.b64decode(each.get("value", "")) for each in reply.get("kvs", []))
+        return any(message_types()["DisputeRecord"].FromString(x).HasField("mark") for x in values)
+
+    wait_for(lambda: not stands())
 
 
 def exchange_store(lab, save_as, put_back=None, also_off=(), meanwhile=lambda: None):

@@ -112,8 +112,10 @@ bool ClusterView::can_run(const std::string& guest, const std::string& host,
                           LibvirtHosts::For purpose) const {
   const proto::GuestRecord* record = ledger.guests.find(guest);
   if (record == nullptr || !record->definition().has_libvirt()) return true;
+  const auto why_not = purpose == LibvirtHosts::For::kMove ? ledger::why_it_must_stay
+                                                           : ledger::why_it_must_boot_at_home;
   return libvirt.judge(record->definition(), host, purpose).answer == LibvirtHosts::Verdict::kCan &&
-         ledger::why_it_must_stay(record->definition()).empty();
+         why_not(record->definition()).empty();
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {

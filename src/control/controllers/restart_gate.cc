@@ -179,6 +179,12 @@ std::string RestartGate::why_only_at_home(const proto::GuestRecord& guest) {
     return or_insist(home + " to start it, since its guard against autostart was not confirmed",
                      guest);
   }
+  if (guest.definition().libvirt().has_snapshots()) {
+    return fmt::format(
+        "{} to start it, since only that host's libvirt knows its snapshots; to start it without "
+        "those records, run `gangway vm reboot {}`",
+        home, guest.definition().name());
+  }
   return "";
 }
 

@@ -105,7 +105,7 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
 }
 
 std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& domain) {
-  std::string reason = ledger::why_it_must_stay(domain.definition());
+  std::string reason = ledger::why_it_must_boot_at_home(domain.definition());
   if (!reason.empty()) return fmt::format("{}, since {}", domain.owner(), reason);
   std::string awaited = "an uncordoned host that has room for it and could run it";
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {

@@ -67,9 +67,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   if (!pack_checkpoints(domain, found.saved)) {
     libvirt.set_obstacle("it has too many checkpoints to take along; delete the oldest");
   }
-  if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
-    libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
-  }
+  note_snapshots(domain, libvirt);
   const std::string offered =
       with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), print_xml(live.first_child()));
   if (libvirt.obstacle().empty() && !found.in_transit &&

@@ -54,6 +54,8 @@ inline bool is_down(const proto::GuestRecord& guest) {
 
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);
+// Likewise, why no other host may boot it once it is lost.
+std::string why_it_must_boot_at_home(const proto::GuestDefinition& guest);
 
 // Whether it is the test domain of `gangway doctor --trial`, which is its own tenant.
 constexpr std::string_view kTrialPrefix = "gangway-trial-";

@@ -70,6 +70,15 @@ TEST(Description, NamesWhatNoMoveCanCarry) {
   EXPECT_EQ(obstacle("<devices><interface type='bridge'/><memory model='dimm'/></devices>"), "");
 }
 
+TEST(Description, AnObstacleToMovesHidesNoOther) {
+  const std::string unsafe = "<disk><driver cache='unsafe'/></disk>";
+  const auto alone = read("<devices>" + unsafe + "</devices>").libvirt();
+  EXPECT_EQ(alone.obstacle_to_moves(), alone.obstacle());
+  const auto both = read("<devices>" + unsafe + "<filesystem/></devices>").libvirt();
+  EXPECT_THAT(both.obstacle(), HasSubstr("directory"));
+  EXPECT_EQ(both.obstacle_to_moves(), "");
+}
+
 TEST(Description, NamesADiskWhoseWritesAnotherHostWouldMiss) {
   const auto obstacle = [](const std::string& cache, const std::string& more = "") {
     return read("<devices><disk><driver cache='" + cache + "'/>" + more + "</disk></devices>")

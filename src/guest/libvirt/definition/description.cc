@@ -37,8 +37,6 @@ constexpr Sign kObstacles[] = {
     {"devices/tpm/backend[@type='passthrough']", "its host's TPM is passed through to it"},
     {"devices/input[@type='passthrough' or @type='evdev']",
      "an input device of its host is passed through to it"},
-    {"devices/disk[not(readonly)]/driver[@cache='unsafe']",
-     "a disk has cache='unsafe', so another host would not see its latest writes"},
     {"devices/disk[shareable][not(readonly)][not(@type='network')]"
      "/driver[@cache='writeback' or @cache='writethrough']",
      "a shareable disk uses its host's cache, which domains on other hosts do not see; give it "
@@ -132,7 +130,17 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
     libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
   }
   read_labels(labels, definition);
+  if (domain.select_node("devices/disk[not(readonly)]/driver[@cache='unsafe']")) {
+    add_obstacle_to_moves(
+        libvirt, "a disk has cache='unsafe', so another host would not see its latest writes");
+  }
   return definition;
+}
+
+void add_obstacle_to_moves(proto::LibvirtDomain& domain, const std::string& reason) {
+  if (!domain.obstacle().empty()) return;
+  domain.set_obstacle(reason);
+  domain.set_obstacle_to_moves(reason);
 }
 
 std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) {

@@ -24,6 +24,8 @@ std::string print_xml(pugi::xml_node element);
 
 // All that the XML of an active domain says of it as a guest, but for its name and its needs.
 proto::GuestDefinition read_definition(pugi::xml_node domain);
+// For an obstacle that does not matter to a restart. It never hides another.
+void add_obstacle_to_moves(proto::LibvirtDomain& domain, const std::string& reason);
 
 // Gangway's element, as virDomainSetMetadata() takes it, with these labels changed.
 std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels);

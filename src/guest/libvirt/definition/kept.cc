@@ -48,6 +48,19 @@ std::vector<Checkpoint> checkpoints_of(const DomainHandle& domain) {  // parents
   return checkpoints;
 }
 
+using Snapshot = std::unique_ptr<virDomainSnapshot, int (*)(virDomainSnapshotPtr)>;
+
+std::vector<Snapshot> snapshots_of(const DomainHandle& domain) {  // parents first
+  virDomainSnapshotPtr* found = nullptr;
+  const int count =
+      check(virDomainListAllSnapshots(domain.get(), &found, VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL));
+  const auto array = own(found, free);
+  std::vector<Snapshot> snapshots;
+  snapshots.reserve(count);
+  for (int i = 0; i < count; ++i) snapshots.emplace_back(found[i], virDomainSnapshotFree);
+  return snapshots;
+}
+
 // A backup does not need the copy of the domain's XML that a checkpoint has.
 std::string xml_of_checkpoints(const DomainHandle& domain) {
   std::string xml;
@@ -110,6 +123,12 @@ std::string keep_copy(const DomainHandle& domain, const std::string& uuid,
   for (size_t i = 0; i < checkpoints.size(); ++i) {
     files[fmt::format("checkpoint-{:04}.xml", i + 1)] =
         take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(), VIR_DOMAIN_CHECKPOINT_XML_SECURE));
+  }
+  size_t number = 0;
+  for (const Snapshot& snapshot : snapshots_of(domain)) {
+    const bool is_current = check(virDomainSnapshotIsCurrent(snapshot.get(), 0)) != 0;
+    files[fmt::format("snapshot-{:04}{}.xml", ++number, is_current ? "-current" : "")] =
+        take(virDomainSnapshotGetXMLDesc(snapshot.get(), VIR_DOMAIN_SNAPSHOT_XML_SECURE));
   }
   return keep(uuid, files);
 }
@@ -234,6 +253,12 @@ bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved) {
   return true;
 }
 
+void note_snapshots(const DomainHandle& domain, proto::LibvirtDomain& described) {
+  described.set_has_snapshots(check(virDomainSnapshotNum(domain.get(), 0)) > 0);
+  if (described.has_snapshots())
+    add_obstacle_to_moves(described, "it has snapshots, which libvirt does not migrate");
+}
+
 std::string prepare_to_undefine(const DomainHandle& domain, const std::string& uuid) {
   const pugi::xml_document xml = parse_xml(xml_of(domain));
   // libvirt deletes this host's state of the TPM, and the destination may not have synced its own.
@@ -254,6 +279,10 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
   const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
   DomainHandle domain = find_domain(connection, uuid);
   if (!xml.empty()) await_snapshot(domain);
+  // These are listed before they are copied, so that a later one is never removed.
+  const bool is_removed = xml.empty() && domain && check(virDomainIsActive(domain.get())) == 0;
+  const std::vector<Snapshot> snapshots =
+      is_removed ? snapshots_of(domain) : std::vector<Snapshot>();
   const std::string kept = domain ? set_aside(domain, uuid) : "";
   if (!xml.empty()) {
     const std::string wanted = with_moved_disks(xml, saved, as_it_ran(connection, uuid));
@@ -261,6 +290,8 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
     catch_up(connection, uuid, domain, wanted, saved);
     check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   } else if (domain && check(virDomainIsPersistent(domain.get())) != 0) {
+    for (size_t i = snapshots.size(); i-- > 0;)
+      check(virDomainSnapshotDelete(snapshots[i].get(), VIR_DOMAIN_SNAPSHOT_DELETE_METADATA_ONLY));
     // The firmware's variables and the TPM's state may be on storage that the new host shares.
     check(virDomainUndefineFlags(domain.get(),
                                  VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM));

@@ -17,6 +17,7 @@ void sync_definitions();  // libvirt syncs what it writes, but not what it remov
 
 // Returns false, and adds nothing, if they are too many for the store.
 bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved);
+void note_snapshots(const DomainHandle& domain, proto::LibvirtDomain& described);
 
 std::string prepare_to_undefine(const DomainHandle& domain,
                                 const std::string& uuid);  // as DomainHost's

@@ -1,5 +1,6 @@
 #include "control/coordinator.h"
 
+#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "control/reconciler.h"
@@ -83,6 +84,22 @@ void note_housemates(const ledger::Ledger& ledger, const std::string& boot_id,
   }
 }
 
+// Throws if the store's member of this name is on another machine. This one has then been replaced,
+// or has yet to take that one's place.
+Task<> check_has_the_member(etcd::Client& etcd, std::string name, std::string address) {
+  using nlohmann::json;
+  if (address.empty()) co_return;
+  const json listed = co_await etcd.call("/v3/cluster/member/list", "{}");
+  const json own = json::array({"https://" + address});
+  for (const json& member : listed.value("members", json::array())) {
+    const json urls = member.value("clientURLs", own);
+    if (member.value("name", "") != name || urls == own) continue;
+    throw Error(Error::kConflict,
+                "the store's member {} is at {}. If this machine was replaced, stop its daemons",
+                name, urls.dump());
+  }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
@@ -129,6 +146,7 @@ std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const 
     if (is_control_host(name)) all[name] = stored.record;
   }
   all[self].set_address(network_.address());
+  all[self].set_member_address(own_settings_.member_address);
   all[self].set_rack(own_settings_.rack);
   all[self].set_copies(own_settings_.copies);
   all[self].set_restart_domains(own_settings_.restart_domains);
@@ -159,7 +177,7 @@ std::vector<std::string> Coordinator::differing_settings() const {
 // Again and again, since the store may be replaced.
 Task<> Coordinator::publish_settings() {
   const std::string& self = network_.identity().name;
-  for (;; co_await sleep(kLookEvery)) {
+  for (std::string complaint;; co_await sleep(kLookEvery)) {
     co_await records_.ledger.cache.changed().until(
         [&] { return records_.ledger.cache.revision() != 0; });
     proto::ControlSettings own = all_settings().at(self);
@@ -167,6 +185,12 @@ Task<> Coordinator::publish_settings() {
     adopt_safest_settings();
     const proto::ControlSettings& stored = value_at(records_.settings.all(), self).record;
     if (stored.SerializeAsString() == own.SerializeAsString()) continue;
+    if (const auto error = co_await try_await(
+            check_has_the_member(records_.ledger.etcd, self, own.member_address()))) {
+      if (std::exchange(complaint, error->what()) != error->what())
+        spdlog::warn("not publishing this host's settings: {}", complaint);
+      continue;
+    }
     etcd::Transaction transaction;
     records_.settings.renew(transaction, self, own);
     co_await try_await(records_.ledger.lineage.transact(std::move(transaction)));

@@ -20,6 +20,7 @@ struct Settings {
   // The key of another control host's settings, if this one has never been able to read them. They
   // may ask for more copies, or forbid restarts. The coordinator sets it.
   std::string unknown;
+  std::string member_address;  // this host's entry of store_members; empty with an external store
 };
 
 }  // namespace gangway::control

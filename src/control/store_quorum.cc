@@ -69,6 +69,12 @@ StoreQuorum::Places StoreQuorum::leaving() const {
   return places;
 }
 
+// A record that another machine of that name has written does not say where the member is.
+bool StoreQuorum::is_of_another_machine(const std::string& name) const {
+  const std::string& writer = value_at(records_.settings.all(), name).record.member_address();
+  return !writer.empty() && members_.contains(name) && members_.at(name) != writer;
+}
+
 bool StoreQuorum::is_in(const Places& places, const std::string& name,
                         const std::string& address) const {
   // A member may be given by a DNS name, and its control host by an IP address.
@@ -100,7 +106,8 @@ Names StoreQuorum::daemons_in(const Places& places) const {
   return found;
 }
 
-// The control hosts that name no rack, and are no hosts for guests. All may be in any one rack.
+// The control hosts that name no rack and are no hosts for guests, and those whose record is
+// another machine's. All may be in any one rack.
 Names StoreQuorum::unplaced_hosts() const {
   Names unplaced;
   for (const auto& [name, control] : records_.settings.all()) {
@@ -112,11 +119,16 @@ Names StoreQuorum::unplaced_hosts() const {
     const bool is_unheard = is_own_store && !records_.settings.all().contains(member);
     if (is_unheard || records_.settings.unreadable().contains(member)) unplaced.insert(member);
   }
-  if (unplaced.empty()) return {};
+  Names replaced;
+  for (const auto& [member, address] : members_) {
+    if (is_of_another_machine(member)) replaced.insert(member);
+  }
+  if (unplaced.empty()) return replaced;
   Places all;
   for (const auto& [host, stored] : records_.ledger.hosts.all()) all.hosts.insert(host);
   for (const std::string& name : members_in(all)) unplaced.erase(name);
   for (const std::string& name : daemons_in(all)) unplaced.erase(name);
+  unplaced.merge(replaced);
   return unplaced;
 }
 
@@ -154,7 +166,9 @@ std::string StoreQuorum::why_members_are_needed(const Places& own, const Places&
   const Names own_members = members_in(own);
   const Names drained_members = members_in(drained);
   Names unplaced = unplaced_hosts();
-  std::erase_if(unplaced, [&](const std::string& name) { return !members_.contains(name); });
+  std::erase_if(unplaced, [&](const std::string& name) {
+    return !members_.contains(name) || own_members.contains(name);
+  });
   if (own_members.empty() && (own.racks.empty() || unplaced.empty())) return "";
 
   std::string others;
@@ -173,9 +187,19 @@ std::string StoreQuorum::why_members_are_needed(const Places& own, const Places&
   Names racks = drained.racks;
   racks.insert(own.racks.begin(), own.racks.end());
   if (2 * (lost + (racks.empty() ? 0 : unplaced.size())) < roll_.size()) return "";
-  return fmt::format(
-      "the store may have no majority without {}{}; set `rack` in the configuration of {}",
-      listed(racks), others, listed(unplaced_hosts()));
+  return fmt::format("the store may have no majority without {}{}; {}", listed(racks), others,
+                     how_to_place(unplaced_hosts()));
+}
+
+std::string StoreQuorum::how_to_place(const Names& unplaced) const {
+  for (const std::string& name : unplaced) {
+    if (!is_of_another_machine(name)) continue;
+    return fmt::format(
+        "the settings of {} are not those of the machine at {}: start the control daemon of the "
+        "new machine, stop that of the old one, and give all the same store.members",
+        name, members_.at(name));
+  }
+  return "set `rack` in the configuration of " + listed(unplaced);
 }
 
 std::string StoreQuorum::why_daemons_are_needed(const Places& own, const Places& drained) const {
@@ -189,9 +213,7 @@ std::string StoreQuorum::why_daemons_are_needed(const Places& own, const Places&
   if (own_daemons.empty() && (own.racks.empty() || unplaced.empty())) return "";
   if (std::ranges::any_of(serving_, stays)) return "";
   if (!unplaced.empty()) {
-    return fmt::format(
-        "no control daemon is known to answer outside it; set `rack` in the configuration of {}",
-        listed(unplaced));
+    return "no control daemon is known to answer outside it; " + how_to_place(unplaced);
   }
   return fmt::format("no control daemon answers outside it, so {} is needed", listed(own_daemons));
 }

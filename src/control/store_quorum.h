@@ -27,10 +27,12 @@ class StoreQuorum {
   };
   Places places_of(const proto::DrainRecord& drain) const;
   Places leaving() const;
+  bool is_of_another_machine(const std::string& name) const;
   bool is_in(const Places& places, const std::string& name, const std::string& address) const;
   Names members_in(const Places& places) const;
   Names daemons_in(const Places& places) const;
   Names unplaced_hosts() const;
+  std::string how_to_place(const Names& unplaced) const;
   bool may_take_any(const Places& places) const;
   std::string why_members_are_needed(const Places& own, const Places& drained) const;
   std::string why_daemons_are_needed(const Places& own, const Places& drained) const;

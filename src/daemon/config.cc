@@ -130,6 +130,7 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   }
   host.coordinator.default_cap = control.bit_rate("default_cap", control::kMinCap);
   host.coordinator.store_members = host.members;
+  if (!host.external_store) host.coordinator.member_address = host.members.at(root.name("name"));
   if (root.has("rack")) host.coordinator.rack = root.name("rack");
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   // A probe has a dead host's guests restarted without an operator's `confirm-off`; the time saved

@@ -160,6 +160,24 @@ TEST_F(StoreQuorumTest, AMemberThatNamesNoRackMayBeInAny) {
   });
 }
 
+TEST_F(StoreQuorumTest, AMemberWhoseRecordIsAnotherMachinesMayBeInAnyRack) {
+  test([&]() -> Task<> {
+    const auto put_record_of = [&](std::string member_address) -> Task<> {
+      proto::ControlSettings control;
+      control.set_address(store_.address(21001));
+      control.set_rack("elsewhere");
+      control.set_member_address(member_address);
+      co_await store_.put(coordinator().records().settings.key("c2"), control.SerializeAsString());
+      co_await coordinator().catch_up();
+    };
+    co_await put_control_host("c1", "r2");
+    co_await put_record_of(store_.address(20990));
+    co_await expect_refusal("r2");
+    co_await put_record_of(store_.members().at("c2"));
+    EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
+  });
+}
+
 TEST_F(StoreQuorumTest, TheLastControlDaemonMayBeInAnyRackIfItNamesNone) {
   settings_.rack = "";
   test([&]() -> Task<> {

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/controllers/uncommitted_moves.h"
+#include "control/drain/safety.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
 
@@ -44,7 +45,8 @@ std::string why_replica_stays(const ClusterView& cluster, const proto::DrainReco
 
 // What would keep a drain from ending as safe if it were started now, apart from the guests that
 // its plan refuses. It names the first few such things.
-Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain) {
+Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain,
+                        const SafetyEvidence& evidence) {
   const Records& records = cluster.records;
   Names obstacles;
   const auto note = [&](const std::string& guest, const std::string& reason) {
@@ -58,6 +60,7 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
     for (const std::string& name : cluster.ledger.hosts.find(host)->unmanaged_guests())
       note(name, cluster.why_held_on_host(name, host));
     note(host, cluster.libvirt.why_ledger_is_incomplete(host));
+    if (!cluster.racks.live(host)) note(host, why_silence_matters(cluster, host, evidence));
     for (const std::string& name : cluster.ledger.guests_of(host)) {
       const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
       needing.insert(name);
@@ -138,7 +141,10 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   TaskGroup questions;
   questions.start(survey.take(drain, cluster.records.guests_in(drain)));
   questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
-  questions.start(cluster.libvirt.list_domains(cluster.records.hosts_in(drain)));
+  SafetyEvidence evidence;
+  questions.start([&]() -> Task<> {
+    evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
+  });
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();
@@ -172,7 +178,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   Plan plan = co_await make_plan(cluster, survey, std::move(request));
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
-  for (const auto& obstacle : foresee_obstacles(cluster, drain))
+  for (const auto& obstacle : foresee_obstacles(cluster, drain, evidence))
     plan.totals.add_obstacles(obstacle);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);

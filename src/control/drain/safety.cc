@@ -5,10 +5,8 @@
 
 namespace gangway::control {
 
-Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
+Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
   SafetyEvidence evidence{.asked = now()};
-  Names hosts;
-  for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
   co_await cluster.libvirt.list_domains(hosts, evidence.asked);
   const auto probe = [&](std::string host) -> Task<> {
     if (co_await cluster.is_off_now(host)) evidence.off.insert(host);
@@ -18,6 +16,13 @@ Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::Dr
     probes.start(probe(host));
   }
   co_await probes.join();
+  co_return evidence;
+}
+
+Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
+  Names hosts;
+  for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
+  SafetyEvidence evidence = co_await ask_libvirts(cluster, std::move(hosts));
   evidence.logs = co_await list_open_logs(cluster, drains);
   for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.asked);
   co_return evidence;
@@ -31,15 +36,20 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;
 }
 
+std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
+                                const SafetyEvidence& evidence) {
+  if (evidence.off.contains(host) || cluster.libvirt.silent({host}, evidence.asked).empty())
+    return "";
+  return fmt::format(
+      "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
+      "host confirm-off {0}`",
+      host);
+}
+
 std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
                                      const SafetyEvidence& evidence) {
-  const Names hosts = cluster.records.hosts_in(drain);
-  for (const std::string& host : cluster.libvirt.silent(hosts, evidence.asked)) {
-    if (evidence.off.contains(host)) continue;
-    return fmt::format(
-        "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
-        "host confirm-off {0}`",
-        host);
+  for (const std::string& host : cluster.records.hosts_in(drain)) {
+    if (std::string why = why_silence_matters(cluster, host, evidence); !why.empty()) return why;
   }
   return cluster.libvirt.why_in_use(drain);
 }

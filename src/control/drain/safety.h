@@ -13,6 +13,7 @@ struct SafetyEvidence {
   OpenLogs logs;
 };
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
+Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts);  // only that part of it
 
 // Returns why a drain's racks and hosts may not be switched off now, or an empty text if they may.
 // Every "safe to switch off" comes from here. The caller must have confirmed the records with the
@@ -23,6 +24,10 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
 // The part of that which is about libvirt. Silence is not "no domain".
 std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
                                      const SafetyEvidence& evidence);
+
+// The part of that which is about one host that has given no list, and is not known to be off.
+std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
+                                const SafetyEvidence& evidence);
 
 // The part of that which is about guests and their images.
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain);

@@ -229,6 +229,23 @@ TEST_F(MissingAnswersTest, ADrainTakesInTheGuestsOfAHostWhoseRecordIsRepaired) {
   });
 }
 
+TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToBeOff) {
+  test([&]() -> Task<> {
+    proto::HostRecord host = *ledger().hosts.find("r3-h01");
+    host.set_has_libvirt(true);
+    co_await put(ledger().hosts.key(host.name()), host.SerializeAsString());
+    racks_->set_away("r3-h01", true);
+    co_await eventually(
+        [&] { return coordinator().reconciler()->cluster.racks.unreachable("r3-h01"); });
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                testing::ElementsAre(testing::HasSubstr("confirm-off r3-h01")));
+    api::ConfirmOff off;
+    off.set_host("r3-h01");
+    co_await cluster_api().confirm_off(off, "ada");
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(), testing::IsEmpty());
+  });
+}
+
 // An answer takes longer than it lasts, so one of the two domains is always being asked about.
 TEST_F(MissingAnswersTest, QuestionsAboutLostDomainsDoNotKeepADrainFromBeginning) {
   test([&]() -> Task<> {

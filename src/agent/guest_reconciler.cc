@@ -6,6 +6,7 @@
 
 #include "base/names.h"
 #include "ledger/rules/uncommitted.h"
+#include "move/pause_note.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -18,6 +19,7 @@ constexpr Duration kPollInterval = 2s;
 // The coordinator tells both ends of an abort, but only once, and only if it can reach them.
 constexpr Duration kConfirmInterval = 5s;
 constexpr int kMaxStarts = 3;
+constexpr int kMaxPauseReports = 30;
 constexpr Duration kUnmanagedRetryDelay = 5s;  // only an administrator can end that
 
 std::shared_ptr<GuestReconciler::Slot> GuestReconciler::slot_of(const std::string& guest) {
@@ -90,6 +92,7 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       unsettled_.insert(guest);
       error = co_await try_await(reconcile(guest));
       if (!error) unsettled_.erase(guest);
+      co_await report_outlasting_pause(guest);
     }
     // With no answer from the ledger, nothing new is known.
     const bool unmanaged = error && error->kind() == Error::kCorrupt;
@@ -103,6 +106,25 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
     co_await sleep(unmanaged ? kUnmanagedRetryDelay : 1s);
     reconcile_soon(guest);
   });
+}
+
+// No move is under way, so a note beside an instance that runs is of a pause that has just ended.
+Task<> GuestReconciler::report_outlasting_pause(std::string guest) {
+  for (const auto& instance : guests_.of(guest)) {
+    if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
+    const auto note = move::PauseNote::take(guests_.directory_of(instance->instance()));
+    if (!note) continue;
+    proto::ReportMoveStats report;
+    report.set_id(note->move);
+    report.set_outlasting_pause_us(to_microseconds(now() - note->began));
+    // The first try holds the guest's next move up, and so the end of its drain.
+    if (!co_await try_await(ledger_.unfenced().send_stats(report))) continue;
+    spawn("reporting a pause of " + guest, [this, report]() -> Task<> {
+      for (int tries = 0; tries < kMaxPauseReports; ++tries, co_await sleep(1s)) {
+        if (!co_await try_await(ledger_.unfenced().send_stats(report))) break;
+      }
+    });
+  }
 }
 
 Task<> GuestReconciler::reconcile_all() {

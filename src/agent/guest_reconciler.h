@@ -59,6 +59,7 @@ class GuestReconciler {
   Task<> leave_domain(const proto::GuestRecord& record);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
+  Task<> report_outlasting_pause(std::string guest);
   Task<> follow_commit(const proto::GuestRecord& record);
   Task<> check_after_restart(std::string guest, proto::UncommittedMove move);
   Task<> start(const proto::GuestRecord& record);

@@ -109,7 +109,8 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
     throw Error(Error::kNotFound, "the guest is not running on this host");
   }
   guests_.note_move(*local_guests[0], MoveId{order.id()});
-  move::SourceMove sender(host_, local_guests[0], order, redirect->quiet_stops);
+  move::SourceMove sender(host_, local_guests[0], order,
+                          guests_.directory_of(local_guests[0]->instance()), redirect->quiet_stops);
   slot->move = {order.id(), std::bind_front(&move::SourceMove::cancel, &sender), &sender};
   if (local_guests[0]->definition().has_libvirt()) {
     sender.ask_for_veto = [&] { return domains_->why_it_must_stay(local_guests[0], order); };

@@ -251,6 +251,10 @@ std::string describe_outcome(const api::Drain& drain) {
         fmt::format("These counts may lack {} whose record is unreadable. See `gangway status`.\n",
                     counted(moves.unreadable(), "move"));
   }
+  if (moves.without_stats() > 0) {
+    text += fmt::format("These figures may lack bytes and pauses of {} whose source told none.\n",
+                        counted(moves.without_stats(), "attempt"));
+  }
   if (moves.pauses_cancelled() > 0) {
     text +=
         fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));
@@ -314,7 +318,7 @@ std::string describe_report(const api::Report& report) {
                absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
                format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),
                format_bytes(stats.pages().wire_bytes()),
-               stats.pause_us() > 0 ? format_duration(stats.pause_us() * 1us) : "-",
+               move.known_pause_us() > 0 ? format_duration(move.known_pause_us() * 1us) : "-",
                stats.pause().store_us() > 0 ? format_duration(stats.pause().store_us() * 1us) : "-",
                fmt::format("{:016x}", move.id()), note});
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/pause_note.h"
+
 namespace gangway::move {
 
 Task<> DepartingGuest::set_throttle(double share) {
@@ -44,6 +46,10 @@ void DepartingGuest::record_pause() {
   stats_.set_pause_us(std::max(stats_.pause_us(), pause));
 }
 
+void DepartingGuest::note_lasting_pause(uint64_t move) const {
+  PauseNote{move, paused_at() - budget_.quiet_stops()}.write(directory_);
+}
+
 Task<> DepartingGuest::resume() {
   note_throttle_ended();
   const auto undo = [&] {
@@ -55,6 +61,7 @@ Task<> DepartingGuest::resume() {
     co_return spdlog::error("resuming: {}: guest={}", error->what(), guest_.name());
   }
   if (is_paused()) record_pause();
+  PauseNote::remove(directory_);
   guest_.note_pause(guest::LocalGuest::Pause::kNone);
   paused_at_.reset();
   throttle_ = 0;

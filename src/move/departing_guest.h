@@ -10,9 +10,10 @@ namespace gangway::move {
 // Loop only.
 class DepartingGuest {
  public:
-  // The arguments must outlive it.
-  DepartingGuest(guest::LocalGuest& guest, const DowntimeBudget& budget, proto::MoveStats& stats)
-      : guest_(guest), budget_(budget), stats_(stats) {}
+  // The arguments must outlive it. `directory` is the instance's.
+  DepartingGuest(guest::LocalGuest& guest, const DowntimeBudget& budget, proto::MoveStats& stats,
+                 const Path& directory)
+      : guest_(guest), budget_(budget), stats_(stats), directory_(directory) {}
 
   double throttle() const { return throttle_; }
   Task<> set_throttle(double share);  // it expires as guest::Departure's does
@@ -26,6 +27,8 @@ class DepartingGuest {
   bool is_paused() const { return paused_at_.has_value(); }
   Time paused_at() const { return paused_at_.value_or(now()); }
   void record_pause();  // in the statistics, as it is so far
+  // Leaves a PauseNote until resume(). For a guest that would now stay paused if this daemon died.
+  void note_lasting_pause(uint64_t move) const;
 
   // Undoes all of this, and Departure::get_ready(). If it fails, the guest is still is_paused().
   Task<> resume();
@@ -36,6 +39,7 @@ class DepartingGuest {
   guest::LocalGuest& guest_;
   const DowntimeBudget& budget_;
   proto::MoveStats& stats_;
+  const Path& directory_;
   double throttle_ = 0;
   SlowdownMeter slowdown_;
   std::optional<Time> paused_at_;

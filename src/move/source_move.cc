@@ -30,20 +30,21 @@ constexpr Duration kBetweenResumes = 1s;
 
 SourceMove::Opened::Opened(guest::LocalGuest& guest, proto::Gang gang,
                            const proto::OpenedMove& move, Duration max_pause,
-                           proto::MoveStats& stats)
+                           proto::MoveStats& stats, const Path& directory)
     : gang(std::move(gang)),
       ticket_key(move.ticket_key()),
       budget(max_pause),
       verifier(guest, ordered_doubt(this->gang, move)),
-      departing(guest, budget, stats) {}
+      departing(guest, budget, stats, directory) {}
 
 SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_guest,
-                       proto::MoveOrder order, Duration earlier_stops)
+                       proto::MoveOrder order, Path directory, Duration earlier_stops)
     : host_(host),
       guest_(std::move(local_guest)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
+      directory_(std::move(directory)),
       earlier_stops_(earlier_stops),
       handover_(host.ledger.self(), order_.guest(), MoveId{order_.id()}, guest_->instance()) {}
 
@@ -62,7 +63,7 @@ Task<> SourceMove::open() {
   const std::chrono::microseconds max_pause(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang.max_pause_us());
   stats_.set_max_pause_us(max_pause.count());
-  opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_);
+  opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_, directory_);
   opened_->budget.charge_quiet_stop(earlier_stops_);
   core_transfers_ = host_.sent_log.open_move(order_);
   spdlog::debug("opened: {}", label_);
@@ -233,6 +234,8 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   }
   precopy_->set_urgency(AskGrant::PAUSED);
   const Time paused_at = opened_->departing.paused_at();
+  // Until a domain's state is saved, libvirt resumes it if this daemon dies.
+  if (!guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
   Switchover switchover(*guest_, opened_->verifier, *pages_, *connection_);
   if (co_await switchover.stop_and_copy(paused_at, opened_->budget.cancel_at(paused_at))) {
     if (guest_->vmm().departure().has_full_channel()) {
@@ -277,6 +280,7 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover) {
   const auto final_message = co_await switchover.make_finalize();
+  if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
   if (before_root) co_await before_root();
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
   times.set_quiet_stop_us(to_microseconds(opened_->budget.quiet_stops()));

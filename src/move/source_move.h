@@ -14,9 +14,10 @@ struct Redirect {
 // The source's end of one move. Loop only.
 class SourceMove {
  public:
-  // `earlier_stops` are the quiet stops of a move that was redirected into this one.
+  // `directory` is the instance's. `earlier_stops` are the quiet stops of a move that was
+  // redirected into this one.
   SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
-             Duration earlier_stops);
+             Path directory, Duration earlier_stops);
 
   // The steps, in order. agent/moves.h shows both ends. After open(), the caller holds the guest's
   // lock.
@@ -56,7 +57,7 @@ class SourceMove {
   // What the move has from the moment that it is open.
   struct Opened {
     Opened(guest::LocalGuest& guest, proto::Gang gang, const proto::OpenedMove& move,
-           Duration max_pause, proto::MoveStats& stats);
+           Duration max_pause, proto::MoveStats& stats, const Path& directory);
 
     const proto::Gang gang;
     const std::string ticket_key;
@@ -86,6 +87,7 @@ class SourceMove {
   const std::shared_ptr<guest::LocalGuest> guest_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
+  const Path directory_;
   const Duration earlier_stops_;
 
   Phase phase_ = Phase::kOpening;

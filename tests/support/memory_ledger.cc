@@ -72,7 +72,8 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
 }
 
 proto::Done MemoryLedger::record_stats(const proto::ReportMoveStats& request, const Identity&) {
-  if (moves.contains(request.id())) *moves[request.id()].mutable_stats() = request.stats();
+  if (moves.contains(request.id()) && request.outlasting_pause_us() == 0)
+    *moves[request.id()].mutable_stats() = request.stats();
   return {};
 }
 

@@ -42,7 +42,7 @@ export function drawUplinks(drain, history) {
 
 export function drawPauses(drain, moves) {
   const BINS = 40;
-  const pauses = moves.map(move => move.stats.pause_us / 1000).filter(ms => ms > 0);
+  const pauses = moves.map(move => move.known_pause_us / 1000).filter(ms => ms > 0);
   const limit = drain.max_pause_us / 1000;
   const width = Math.max(10, Math.min(limit, 10 * drain.pause.max_ms), drain.pause.max_ms) * 1.05;
   const bins = new Array(BINS).fill(0);

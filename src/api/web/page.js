@@ -109,7 +109,8 @@ function rowsOf({drain, moves}) {
     ...[...moves].reverse().map(({stats, ...move}) => [
       move.guest, move.source, move.destination, move.outcome.toLowerCase(),
       time((move.decided_unix_ms - move.opened_unix_ms) / 1000), bytes(stats.pages.wire_bytes),
-      stats.pause_us > 0 ? time(stats.pause_us / 1e6) : '', move.reason || stats.throttle_reason,
+      move.known_pause_us > 0 ? time(move.known_pause_us / 1e6) : '',
+      move.reason || stats.throttle_reason,
     ]),
   ];
 }

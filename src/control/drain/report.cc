@@ -15,6 +15,12 @@ void add(proto::PageCounts& sum, const proto::PageCounts& more) {
   }
 }
 
+// A move's last pause, by all that is known of it. Without the source's statistics it may have been
+// longer.
+uint64_t pause_us_of(const proto::MoveRecord& move) {
+  return std::max({move.stats().pause_us(), move.held_us(), move.outlasting_pause_us()});
+}
+
 api::Pauses summarise_pauses(std::vector<uint64_t> microseconds) {
   api::Pauses pauses;
   if (microseconds.empty()) return pauses;
@@ -55,9 +61,10 @@ void add_moves(const Records& records, api::Drain& progress) {
   for (const auto& name : records.moves_of(progress.id())) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();
+    totals.set_without_stats(totals.without_stats() + !move.has_stats());
     add(*progress.mutable_pages(), stats.pages());
     const size_t earlier = pauses.size();
-    if (stats.pause_us() > 0) pauses.push_back(stats.pause_us());
+    if (pause_us_of(move) > 0) pauses.push_back(pause_us_of(move));
     pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
                   stats.cancelled_pause_us().end());
     const uint64_t limit =
@@ -157,7 +164,8 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
 api::Report make_report(const Records& records, api::Drain progress) {
   api::Report report;
   for (const auto& name : records.moves_of(progress.id())) {
-    *report.add_moves() = *records.ledger.moves.find(name);
+    proto::MoveRecord& move = *report.add_moves() = *records.ledger.moves.find(name);
+    move.set_known_pause_us(pause_us_of(move));
   }
   std::sort(
       report.mutable_moves()->pointer_begin(), report.mutable_moves()->pointer_end(),

@@ -82,6 +82,28 @@ TEST_F(AnswersTest, ADrainIsNotSafeOnceOneOfItsHostsIsForgotten) {
   });
 }
 
+TEST_F(AnswersTest, AReportHasThePauseOfAMoveWhoseSourceToldNothing) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    MoveRecord move;
+    move.set_id(7);
+    move.set_gang(started.id());
+    move.set_source("r1-h01");
+    move.set_destination("r2-h01");
+    move.set_outcome(MoveRecord::COMMITTED);
+    move.set_held_us(570'000);
+    co_await store_.put(control_->ledger.moves.key(ledger::move_name(7)), move.SerializeAsString());
+    co_await coordinator().catch_up();
+    const api::Report report = co_await drain_api().confirmed_report(started.id());
+    EXPECT_EQ(report.moves().at(0).known_pause_us(), 570'000);
+    racks_->hold_moves = false;
+    const api::Drain done = co_await finish(started);
+    EXPECT_GE(done.pause().max_ms(), 570);
+    EXPECT_GE(done.moves().pauses_over_limit(), 1);
+    EXPECT_GE(done.moves().without_stats(), 1);
+  });
+}
+
 TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
   test([&]() -> Task<> {
     const api::Drain open = co_await start_held(request("r1"));

@@ -1,4 +1,6 @@
 // Stands in for etcd/client.cc.
+#include <nlohmann/json.hpp>
+
 #include "sim/fakes/store.h"
 
 #include "etcd/gateway.h"
@@ -154,6 +156,9 @@ Task<> Client::watch(Revision after, Duration silence,
   throw Error(Error::kUnknown, "the store was silent");
 }
 
+Task<nlohmann::json> Client::call(std::string, std::string, Duration) {
+  co_return nlohmann::json::object();
+}
 Task<std::vector<Client::MemberHealth>> Client::health() { co_return std::vector<MemberHealth>(); }
 Task<std::vector<Client::MemberHealth>> Client::roll_call() { return health(); }
 

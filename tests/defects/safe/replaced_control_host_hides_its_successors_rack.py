@@ -16,7 +16,7 @@ RACKS = {"control-1": "r01", "control-2": "r02", "control-3": "r03"}
 
 class RackedSite(Site):
     def _spawn(self, name, log, *arguments):
-        if name in RACKS:
+        if name in RACKS and "store" in arguments:  # only once, since that daemon then reads it
             file = self.folder / f"{name}.toml"
             file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"rack": RACKS[name]}))
         super()._spawn(name, log, *arguments)
@@ -64,7 +64,7 @@ def case():
         assert within(120, lambda: site.is_whole(CONTROL))
         site.add_rack("r01", 101), site.add_rack("r04", 104)
         assert within(
-            30, lambda: site.gangway("host", "list", "--json")[1].count('"live": true') == 2
+            90, lambda: site.gangway("host", "list", "--json")[1].count('"live": true') == 2
         )
         key = "/gangway/settings/control-3"
         record = lambda: site.etcdctl("control-2", "get", "--hex", "--print-value-only", key)

@@ -4,7 +4,7 @@ import pytest
 
 from verdicts.rules.domains import is_kept
 from verdicts.rules.lives import domains_boot_only_with_cause, running_domains_are_listed
-from verdicts.story import Story
+from verdicts.story import Bag, Story
 
 A, B = "r01-h01", "r02-h01"
 
@@ -55,20 +55,36 @@ def test_only_a_reported_loss_of_power_excuses_a_boot_elsewhere(fault, has_event
     assert len(list(found)) == objections
 
 
-@pytest.mark.parametrize(
-    "changed, fault, keeper, autostart, is_excused",
-    [
-        (39.5, "power-loss", A, False, True),
-        (30, "power-loss", A, False, False),
-        (39.5, "kill", A, False, False),
-        (39.5, "power-loss", B, False, False),
-        (39.5, "power-loss", A, True, False),
-    ],
-)
-def test_only_a_late_change_excuses_a_kept_definition(
-    changed, fault, keeper, autostart, is_excused
+def is_excused(
+    changed=39.5,
+    what="memory",
+    fault="power-loss",
+    keeper=A,
+    text="this host's definition may be newer than the one that the guest has elsewhere",
+    autostart=False,
+    returned=None,
 ):
-    event = dict(sequence=1, kind="kept", subject="db", actor=keeper, unix_ms=49_000)
+    event = dict(sequence=1, kind="kept", subject="db", actor=keeper, text=text, unix_ms=49_000)
     told = story([call("events", 60, dict(events=[event]))], faults=[(fault, A)])
-    told.r["acts"] = [dict(domain="db", host=A, begin=changed, end=changed + 0.1)]
-    assert is_kept(told, "db", A, dict(autostart=autostart), 70) == is_excused
+    told.r["acts"] = [dict(domain="db", host=A, what=what, begin=changed, end=changed + 0.1)]
+    told.moves = {1: Bag(guest="db", source=B, destination=A, handed_over=returned)}
+    return is_kept(told, "db", A, dict(autostart=autostart), 70)
+
+
+@pytest.mark.parametrize(
+    "near_miss",
+    [
+        dict(changed=30),
+        dict(changed=42),
+        dict(what="state"),
+        dict(what="place"),
+        dict(fault="kill"),
+        dict(keeper=B),
+        dict(text="it has snapshots"),
+        dict(autostart=True),
+        dict(returned=55),
+    ],
+    ids=str,
+)
+def test_only_a_late_change_excuses_a_kept_definition(near_miss):
+    assert is_excused() and not is_excused(**near_miss)

@@ -44,11 +44,19 @@ def is_kept(s, name, host, copy, at):
     of a change. It cannot know whether the store has that change."""
     return any(
         (e.kind, e.subject, e.actor) == ("kept", name, host)
+        and "may be newer" in e.text
         and loss.begin < e.at < at
         and not copy["autostart"]
+        and not any(
+            m.guest == name
+            and host in (m.source, m.destination)
+            and e.at < (m.handed_over or 0) < at
+            for m in s.moves.values()
+        )
         for act in s.r["acts"]
-        if (act["domain"], act["host"]) == (name, host)
+        if (act["domain"], act["host"]) == (name, host) and act["what"] not in ("state", "place")
         for loss in s.struck(act["begin"], act["end"] + 1, [host], POWER)
+        if act["begin"] < loss.since
         for e in s.events.values()
     )
 

@@ -182,7 +182,8 @@ bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
       [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
   world().run_until([&] { return !drain->id().empty(); }, kMaxRecovery);
   if (is_slow && world().one_in(3)) {
-    world().after(world().between(0s, 100ms), nullptr, [] {
+    const Duration latest = world().one_in(2) ? Duration(100ms) : Duration(1s);
+    world().after(world().between(0s, latest), nullptr, [] {
       machine_named("r1a").link_is_crowded_until = now() + world().between(5s, 40s);
       note("a stream stood still on a crowded link");
     });

@@ -71,7 +71,7 @@ While it asks that, the lab now keeps one guest from being stopped, so that one 
 
 ## The scripts of `tests/defects`
 
-Only the first two of these were seen to fail, and [a defect of `gangwayd leave`](bugs/leave-fails-although-it-gave-the-domain-back.md). The others were found by reading.
+Only the first of these was seen to fail. The others were found by reading.
 
 | scripts | cause | cure |
 |---|---|---|
@@ -82,6 +82,7 @@ Only the first two of these were seen to fail, and [a defect of `gangwayd leave`
 | `all_live()`, and five scripts | They parsed stdout and stderr together. After 3 s `gangway` says there that it waits for a coordinator | `json_in()` |
 | `clocks_set()` | It slept for 0.3 s after a kill | It waits for the death |
 | single ones | A process id that another may get; a leader, a mirror's log or a rack's view that is not there for a moment; a file that goes between a list and a `stat` | Each waits for that thing |
+
 ## The end-to-end tests, read for what they wait for
 
 Only the first two of these were seen to fail, and [a defect of `gangwayd leave`](bugs/leave-fails-although-it-gave-the-domain-back.md). The others were found by reading the tests beside the daemons' code.

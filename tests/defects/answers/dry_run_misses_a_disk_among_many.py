@@ -7,7 +7,8 @@ import json
 
 from common import attempt
 from domains import disk, xml
-from small import B, B2, A, image, run, soon
+from harness import wait_for
+from small import B, B2, A, image, run
 
 DISKS, SUFFIX = 26, "x" * 80
 
@@ -24,14 +25,16 @@ def case(lab, fleet):
 
     found = {}
 
-    def is_foretold():  # a host may be too slow for one question
+    def is_answered():  # a host may be too slow for one question
         _, plan = attempt(lab, "drain", "r01", "--dry-run", "--json", "--max-pause", "60s")
         moves = json.JSONDecoder().raw_decode(plan)[0]["moves"]
         found.clear()
         found.update({move["guest"]: move["refused"] for move in moves if move.get("refused")})
-        return list(found) == ["taken"] and "domain neighbour" in found["taken"]
+        return not any("has not said" in reason for reason in found.values())
 
-    return not soon(is_foretold, 60), f"the dry run refuses {found}"
+    wait_for(is_answered, 60)
+    is_foretold = list(found) == ["taken"] and "domain neighbour" in found["taken"]
+    return not is_foretold, f"the dry run refuses {found}"
 
 
 run(case)

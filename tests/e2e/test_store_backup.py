@@ -63,7 +63,7 @@ def test_a_backup_is_restored_as_documented(lab):
     assert wait_for(lambda: status().get("store_id")) == store_id
     wait_for(lambda: len(disputing(lab)) == 3)
     lab.gangway("store", "accept", store_id)
-    wait_for(lambda: all(host["live"] for host in status()["hosts"]))
+    wait_for(lambda: (found := status().get("hosts")) and all(host["live"] for host in found))
     await_check_ins(lab)
     assert [lab.log(guest)[-1]["pid"] for guest in lab.vms()] == pids
     lab.drain("r01")

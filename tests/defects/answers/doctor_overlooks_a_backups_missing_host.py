@@ -12,7 +12,7 @@ from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, last_line
 from storage_lab import await_marks
-from test_wrong_store import disputing
+from test_wrong_store import await_check_ins, disputing
 
 ADDED = "r03-h02"
 
@@ -44,6 +44,7 @@ def case():
         word = [] if WITH_TRIGGER else ["--no-hosts-missing"]
         lab.gangway("store", "accept", ask(lab, "status")["store_id"], *word)
         wait_for(lambda: live() == 4 and not disputing(lab))
+        await_check_ins(lab)
         dry_run, doctor = last_line(lab, "drain", "r01", "--dry-run"), last_line(lab, "doctor")
         is_shown = "OTHER HOSTS" in lab.gangway("status").stdout
         drain = last_line(lab, "drain", "r01")

@@ -9,13 +9,14 @@ import sys
 
 import libvirt
 from common import attempt
-from disk_jobs import disk_xml, overlay_on, works, writer_image
+from disk_jobs import disk_xml, overlay_on, publish_label, works, writer_image
 from harness import wait_for
-from small import A, run, soon
+from small import A, patient, run, soon
 from test_restart_gate import hosts_running, note_on
 
 
 def case(lab, fleet):
+    patient(lab, fleet)
     disk = writer_image(lab.layout.guests / "images/db.qcow2", "qcow2")
     domain = fleet.start(A, "db", devices=disk_xml(disk, "qcow2"))
     fleet.wait_until_listed({"db": A})
@@ -26,8 +27,7 @@ def case(lab, fleet):
         domain.blockJobAbort("vda")
     assert works(domain)
     # Once the store has this label, it has the snapshot too.
-    lab.gangway("vm", "label", "db", "--group", "seen")
-    wait_for(lambda: lab.vms()["db"]["group"] == "seen")
+    publish_label(lab, "db", "seen")
     # The host looks every 5 s. This only makes sure that the base grows after its last look.
     lab.command("strike", "pause", A)
     size = disk.stat().st_size

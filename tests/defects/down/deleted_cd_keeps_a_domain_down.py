@@ -8,7 +8,7 @@ import sys
 
 import libvirt
 from common import attempt
-from disk_jobs import LIVE, disk_xml, works, writer_image
+from disk_jobs import LIVE, disk_xml, publish_label, works, writer_image
 from harness import wait_for
 from small import INACTIVE, A, image, run, soon
 from test_restart_gate import hosts_running, note_on
@@ -28,8 +28,7 @@ def case(lab, fleet):
         domain.updateDeviceFlags(CD.format(""), LIVE | libvirt.VIR_DOMAIN_DEVICE_MODIFY_FORCE)
     assert works(domain) and "seed.iso" not in domain.XMLDesc(INACTIVE)
     # Once the store has this label, it has the above too.
-    lab.gangway("vm", "label", "db", "--group", "seen")
-    wait_for(lambda: lab.vms()["db"]["group"] == "seen")
+    publish_label(lab, "db", "seen")
     fleet.cut_power(A)
     wait_for(lambda: hosts_running(fleet, "db") or "could run it;" in note_on(lab, "db"), 90)
     if not soon(lambda: hosts_running(fleet, "db"), 10):

@@ -6,7 +6,7 @@ restarted, and the first on the administrator's word. Its host must keep the sna
 
 import libvirt
 from common import attempt
-from disk_jobs import disk_xml, writer_image
+from disk_jobs import disk_xml, publish_label, writer_image
 from harness import wait_for
 from small import A, run, soon, var_lib
 from test_restart_gate import hosts_running, note_on
@@ -20,8 +20,7 @@ def case(lab, fleet):
     db.snapshotCreateXML("<domainsnapshot><name>monday</name></domainsnapshot>")
     copies = var_lib(lab, A) / "libvirt/gangway" / db.UUIDString()
     # Once the store has this label, it has the above too.
-    lab.gangway("vm", "label", "db", "--group", "seen")
-    wait_for(lambda: lab.vms()["db"]["group"] == "seen")
+    publish_label(lab, "db", "seen")
     fleet.wait_until_attended([A])
     fleet.cut_power(A)
 

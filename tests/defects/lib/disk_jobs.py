@@ -105,7 +105,7 @@ def publish_label(lab, name, group):
     host has marked the disks, and no other host boots the domain until that mark has gone again."""
     lab.gangway("vm", "label", name, "--group", group)
     wait_for(lambda: lab.vms()[name]["group"] == group)
-    wait_for(lambda: not list(lab.layout.guests.glob(".gangway-changed-*")))
+    wait_for(lambda: not list(lab.layout.guests.rglob(".gangway-changed-*")))
 
 
 def reasons(lab):

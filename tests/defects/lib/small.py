@@ -22,7 +22,7 @@ from domains import Fleet
 from gangway_lab import linux, tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, Lab, wait_for
-from virt import qemu_processes
+from virt import has_no_job, qemu_processes
 
 A, A2, B, B2 = "r01-h01", "r01-h02", "r02-h01", "r02-h02"
 CONTROL = ["control-1", "control-2", "control-3"]
@@ -129,7 +129,7 @@ def await_end_of_abort(lab, fleet, name):
     wait_for(lambda: has_ended_its_moves(lab))
     states = lambda: {host: copy.state for host, copy in fleet.copies(name).items()}
     wait_for(lambda: states() == {A: "running"})
-    wait_for(lambda: fleet.domain(A, name).jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+    wait_for(lambda: has_no_job(fleet.domain(A, name)))
 
 
 def is_left_suspended(lab, name):

@@ -14,10 +14,11 @@ from pathlib import Path
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, last_line
-from storage_lab import etcdctl
+from storage_lab import await_marks, etcdctl
 from test_wrong_store import disputing
 
 OFF, ADDED = "r02-h02", "r03-h02"
+OTHERS = "r01-h01", "r02-h01", "r03-h01"
 
 
 def copy_store(lab, source, target):
@@ -30,14 +31,6 @@ def copy_store(lab, source, target):
         shutil.copytree(places[source], places[target])
     for name in CONTROL:
         lab.command("undo", "power-loss", name)
-
-
-def await_marks(lab):
-    for host in ask(lab, "host", "list"):
-        if host["live"]:
-            mark = Path(lab.hosts()[host["name"]]["data_dir"], "store-mark")
-            mark.unlink(missing_ok=True)
-            wait_for(mark.exists)
 
 
 def case():
@@ -62,7 +55,7 @@ def case():
         wait_for(lambda: live() == 4)
         if WITH_TRIGGER:
             age()
-        await_marks(lab)
+        await_marks(lab, *OTHERS, OFF)
         lab.command("strike", "power-loss", OFF)
         wait_for(lambda: live() == 3)
         lose_and_accept(3)
@@ -74,7 +67,7 @@ def case():
             raise AssertionError("the added host disputes")
         if not WITH_TRIGGER:
             age()
-        await_marks(lab)
+        await_marks(lab, *OTHERS, ADDED)
         lab.command("strike", "kill", ADDED)
         lose_and_accept(3)
         wait_for(lambda: "other hosts" in last_line(lab, "drain", "r03")[1], 30)

@@ -13,7 +13,7 @@ from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, all_live, judge, last_line
 from storage_lab import await_marks
-from test_wrong_store import disputing
+from test_wrong_store import await_check_ins, disputing
 
 OFF, ADDED = "r02-h02", "r03-h02"
 
@@ -54,6 +54,7 @@ def case():
         lab.gangway("store", "accept", store)
         wait_for(lambda: live() == 4 and not disputing(lab))
         wait_for(lambda: "are known again" in lab.gangway("events").stdout)
+        await_check_ins(lab)
         lab.gangway("drain", "r03")  # it is safe
 
         lab.command("undo", "power-loss", OFF)
@@ -61,6 +62,7 @@ def case():
         lab.gangway("store", "accept", store)
         all_live(lab, 5)
         wait_for(lambda: not disputing(lab))
+        await_check_ins(lab)
         print("dry run:", last_line(lab, "drain", "r01", "--dry-run"))
         print("doctor:", last_line(lab, "doctor"))
         print(lab.gangway("status").stdout)

@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import subprocess
 from base64 import b64decode
 from pathlib import Path
 
@@ -115,6 +117,35 @@ def test_a_host_that_leaves_gives_back_a_domain_that_it_was_to_start(lab):
     files = lab.layout.host(B)
     inside = ["nsenter", f"--net=/run/netns/{lab.hosts()[B]['netns']}", files.enter]
     linux.tool(*map(str, [*inside, BIN / "gangwayd", "--config", files.config, "leave"]))
+    assert {name: vm["host"] for name, vm in lab.vms().items()} == {"db": A}
+
+
+def test_a_host_leaves_although_its_domain_has_been_given_back_already(lab):
+    """So it is when a slow call is sent twice. The command is stopped after it has read what it is
+    to do, while it gives up an earlier domain."""
+    fleet = Fleet(lab)
+    earlier = fleet.start(B, "app").UUIDString()
+    fleet.start(A, "db")
+    fleet.wait_until_listed({"app": B, "db": A})
+    for host in (A, B):
+        lab.command("strike", "kill", host)
+    at_home = read(lab, "guests/db", "GuestRecord")
+    order_start(lab, "db", B)
+    wait_for(lambda: lab.vms()["db"]["host"] == B)
+
+    files, trace = lab.layout.host(B), lab.folder / "trace"
+    command = ["nsenter", f"--net=/run/netns/{lab.hosts()[B]['netns']}", files.enter]
+    command += ["strace", "-f", "-o", trace, "-P", files.run_dir / "permitted-domains" / earlier]
+    command += ["-e", "inject=?unlink,unlinkat:signal=STOP:when=1"]
+    leaving = subprocess.Popen([*command, BIN / "gangwayd", "--config", files.config, "leave"])
+    wait_for(lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text())
+    try:
+        at_home.instance, at_home.epoch = 7, at_home.epoch + 2  # the instance stays
+        write(lab, "db", at_home)
+        wait_for(lambda: lab.vms()["db"]["host"] == A)
+    finally:
+        os.kill(int(trace.read_text().split()[0]), signal.SIGCONT)
+    assert leaving.wait(120) == 0
     assert {name: vm["host"] for name, vm in lab.vms().items()} == {"db": A}
 
 

@@ -165,12 +165,7 @@ class Host final : public DomainHost {
   }
 
   bool end_if_awaits_migration(const proto::LibvirtDomain& domain) override {
-    return connection_.call("ending an abandoned copy", domain.uuid(), [=](virConnectPtr to) {
-      const DomainHandle copy = get_domain(to, domain.uuid());
-      if (!libvirt::awaits_migration(virDomainGetName(copy.get()))) return false;
-      check(virDomainDestroy(copy.get()));
-      return true;
-    });
+    return libvirt::end_if_awaits_migration(domain);
   }
 
   uint64_t stamp_of(const std::string& uuid) override {

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -131,6 +132,17 @@ void await_end_of_job(const std::string& name, Duration limit) {
     std::this_thread::sleep_for(2ms);
 }
 
+Process find_process(const proto::LibvirtDomain& domain) {
+  const pid_t pid = std::atoi(read_file(Path(kStateDirectory) / (domain.name() + ".pid")).c_str());
+  const std::optional<Process> process = Process::open(pid);
+  // Another host chose the name and the UUID, and a neighbour's disk may be named by that UUID.
+  const std::string option = fmt::format("{0}-uuid{0}{1}{0}", '\0', domain.uuid());
+  if (process && absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", pid)), option)) {
+    return *process;
+  }
+  throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
+}
+
 // libvirt writes the next phase into this file before it resumes the domain.
 bool awaits_migration(const std::string& name) {
   pugi::xml_document status;
@@ -138,6 +150,19 @@ bool awaits_migration(const std::string& name) {
   return !!status.select_node(
       "domstatus[@state='paused'][@reason='migration']/job[@async='migration "
       "in'][@phase='prepare']");
+}
+
+// libvirt would destroy the domain even if Finish had come first. But Finish needs QEMU's answers,
+// so it cannot succeed between the second look and the kill, however long that takes.
+bool end_if_awaits_migration(const proto::LibvirtDomain& domain) {
+  if (!awaits_migration(domain.name())) return false;
+  const Process qemu = find_process(domain);
+  const auto send = [&](int signal) {
+    return ::syscall(SYS_pidfd_send_signal, qemu.pidfd(), signal, nullptr, 0) == 0;
+  };
+  if (!send(SIGSTOP)) return false;
+  const bool still_awaits = awaits_migration(domain.name());
+  return send(still_awaits ? SIGKILL : SIGCONT) && still_awaits;
 }
 
 }  // namespace gangway::guest::libvirt

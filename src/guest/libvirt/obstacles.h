@@ -4,6 +4,7 @@
 
 #include "guest/libvirt/connection.h"
 #include "guest/process/process_memory.h"
+#include "proto/ledger.pb.h"
 
 namespace gangway::guest::libvirt {
 
@@ -23,7 +24,10 @@ std::string why_channel_is_stuck(const std::string& live_xml, const Process& qem
 bool has_lasting_job(const std::string& name);
 void await_end_of_job(const std::string& name, Duration limit);  // or the end of the domain
 
-// As DomainHost::awaits_migration(). It asks no libvirtd.
+Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it asks no libvirtd
+
+// As the calls of DomainHost. They ask no libvirtd.
 bool awaits_migration(const std::string& name);
+bool end_if_awaits_migration(const proto::LibvirtDomain& domain);
 
 }  // namespace gangway::guest::libvirt

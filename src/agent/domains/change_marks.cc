@@ -35,6 +35,11 @@ void ChangeMarks::note_published(const guest::LocalGuest& instance,
   domain.is_marked &= domain.disks == found.disks;
   domain.disks = found.disks;
   domain.mark_at = Time::max();
+  try {
+    notes_.set_published(domain.uuid, {instance.instance(), domain.digest, domain.disks});
+  } catch (const std::exception& error) {
+    spdlog::debug("noting the disks of the domain {}: {}", domain.uuid, error.what());
+  }
 }
 
 void ChangeMarks::note_earlier(const guest::LocalGuest& instance,
@@ -69,13 +74,31 @@ void ChangeMarks::note_stamp(const guest::LocalGuest& instance, uint64_t stamp) 
     entry->second.mark_at = std::min(entry->second.mark_at, now() + kMarkDelay);
 }
 
+Task<> ChangeMarks::look_for_successors() {
+  for (const auto& [uuid, note] : std::map(notes_.all())) {
+    if (guests_.domain(uuid) || published_.contains(note.instance())) continue;
+    const DomainNotes::Published known = notes_.published(uuid);
+    if (known.instance != note.instance() || known.disks.empty()) continue;
+    const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
+    if (!found || found->in_transit || digest_of(*found) == known.digest) continue;
+    published_.try_emplace(
+        known.instance,
+        Published{.uuid = uuid, .disks = known.disks, .mark_at = now(), .is_succeeded = true});
+  }
+}
+
+// An instance is forgotten, and its note replaced, only once the ledger has answered.
+bool ChangeMarks::is_forgotten(uint64_t instance, const Published& domain) const {
+  if (const auto present = guests_.domain(domain.uuid)) return present->instance() != instance;
+  const proto::DomainNote* note = notes_.find(domain.uuid);
+  return !domain.is_succeeded || note == nullptr || note->instance() != instance;
+}
+
 void ChangeMarks::step() {
   for (auto entry = published_.begin(); entry != published_.end();) {
     auto& [instance, domain] = *entry++;
     if (now() < domain.next_try) continue;
-    // An instance is forgotten only once the ledger has answered.
-    const auto present = guests_.domain(domain.uuid);
-    const bool has_ended = !present || present->instance() != instance;
+    const bool has_ended = is_forgotten(instance, domain);
     if (has_ended && (domain.marked.empty() || domain.has_failed)) {
       published_.erase(std::prev(entry));
       continue;

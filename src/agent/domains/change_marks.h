@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/domains/libvirt.h"
+#include "agent/domains/notes.h"
 #include "agent/local_guests.h"
 
 namespace gangway::agent {
@@ -10,7 +11,8 @@ namespace gangway::agent {
 // keeps others from booting the older definition. It lives as long as the loop runs. Loop only.
 class ChangeMarks {
  public:
-  ChangeMarks(Libvirt& libvirt, LocalGuests& guests) : libvirt_(libvirt), guests_(guests) {}
+  ChangeMarks(Libvirt& libvirt, const DomainNotes& notes, LocalGuests& guests)
+      : libvirt_(libvirt), notes_(notes), guests_(guests) {}
 
   // The ledger has this description. note_described() and note_stamp() compare with it.
   void note_published(const guest::LocalGuest& instance,
@@ -25,6 +27,8 @@ class ChangeMarks {
   void note_described(const guest::LocalGuest& instance,
                       const guest::DomainHost::Description& found);
   void note_stamp(const guest::LocalGuest& instance, uint64_t stamp);
+  // For the domains that others have stopped and started again while no daemon was here.
+  Task<> look_for_successors();
 
   void step();  // starts to write or remove the marks that are due
 
@@ -41,11 +45,14 @@ class ChangeMarks {
     bool has_failed = false;
     bool has_differed = false;  // so the ledger may have got that, without an answer
     bool is_earlier = false;    // it is known only by note_earlier()
+    bool is_succeeded = false;  // it is known only by look_for_successors()
   };
 
+  bool is_forgotten(uint64_t instance, const Published& domain) const;
   Task<> set(uint64_t instance, Published& domain, bool is_changed);
 
   Libvirt& libvirt_;
+  const DomainNotes& notes_;
   LocalGuests& guests_;
   Semaphore calls_{2};                       // storage that hangs must not take all threads
   std::map<uint64_t, Published> published_;  // by instance

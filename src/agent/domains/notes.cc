@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <iomanip>
 #include <sstream>
 
 #include "base/names.h"
@@ -96,6 +97,7 @@ Task<> DomainNotes::erase(std::string uuid, bool stays_unseen) {
     if (fs::remove(notes_dir_ / uuid) || (is_foreign && !failed)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
     fs::remove(permits_dir_ / (uuid + ".migrated"));
+    fs::remove(permits_dir_ / (uuid + ".published"));
     fs::remove(notes_dir_ / (uuid + ".stamp"));
     fs::remove(notes_dir_ / (uuid + ".stopped"));
   });
@@ -132,6 +134,22 @@ void DomainNotes::set_stamp(const std::string& uuid, Stamp stamp) const {
   const std::lock_guard lock(beside_);
   replace_file(notes_dir_ / (uuid + ".stamp"),
                fmt::format("{} {} {}", stamp.first_instance, stamp.instance, stamp.stamp));
+}
+
+DomainNotes::Published DomainNotes::published(const std::string& uuid) const {
+  Published found;
+  std::ifstream file(permits_dir_ / (uuid + ".published"));
+  file >> found.instance >> found.digest;
+  for (std::string disk; file >> std::quoted(disk);) found.disks.insert(disk);
+  return found;
+}
+
+void DomainNotes::set_published(const std::string& uuid, const Published& published) const {
+  if (this->published(uuid) == published) return;
+  std::ostringstream text;
+  text << published.instance << ' ' << published.digest;
+  for (const Path& disk : published.disks) text << ' ' << std::quoted(disk.string());
+  replace_unsynced_file(permits_dir_ / (uuid + ".published"), text.str());
 }
 
 bool DomainNotes::was_stopped(const std::string& uuid) const {

@@ -55,6 +55,16 @@ class DomainNotes {
   Stamp stamp(const std::string& uuid) const;
   void set_stamp(const std::string& uuid, Stamp stamp) const;
 
+  // What ChangeMarks knows of that definition, for a later daemon in this boot.
+  struct Published {
+    uint64_t instance = 0;
+    uint64_t digest = 0;
+    std::set<Path> disks;
+    bool operator==(const Published&) const = default;
+  };
+  Published published(const std::string& uuid) const;
+  void set_published(const std::string& uuid, const Published& published) const;
+
   // Whether libvirt had stopped running the domain while this host still had power. It survives a
   // loss of power, and needs no store.
   bool was_stopped(const std::string& uuid) const;

@@ -72,6 +72,7 @@ Task<> DomainWatcher::watch_unregistered() {
     co_await learn_what_was_published(*instance, *found);
     marks_.note_described(*instance, *found);
   }
+  co_await marks_.look_for_successors();
 }
 
 // An earlier daemon has published the domain, or its source has.

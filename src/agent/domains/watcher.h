@@ -93,7 +93,7 @@ class DomainWatcher {
   LocalGuests& guests_;
   const ReconcileSoon reconcile_soon_;
   AbandonedCopies abandoned_;
-  ChangeMarks marks_{libvirt_, guests_};
+  ChangeMarks marks_{libvirt_, notes_, guests_};
   Semaphore taking_up_;  // in the store, one host's take-ups would only conflict
   bool is_registered_ = false;
   CondVar registered_;

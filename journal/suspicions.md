@@ -12,7 +12,9 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **With `restart_domains = false`, a destination that loses power before it has defined a domain gives up its record, and the source has undefined it.** The source keeps its definition until
   the arrival is reported, which follows the definition. A record that is given up before that takes back the source's leftover (`TheSourceKeepsItsCopyAndItsDefinitionUntilThen`).
 - **A long `virsh migrate` of a lost domain that was started by hand is taken for [an abandoned one](bugs/abandoned-incoming-copy-keeps-a-domain-down.md).** It is, after 10 s, if the daemon of the host where it was started is silent, since that would else have taken it up.
-  In a trial the migration failed, with the event `destroyed`. The guest ran on at its source, no host started another, and it was taken up when the daemon returned.
+  In a trial the migration failed, with the event `destroyed`. The guest ran on at its source, no host started another, and it was taken up when the daemon returned. One that ended just then [was not harmless](bugs/finishing-migration-is-killed-as-abandoned.md).
+- **The empty QEMU of a broken `virsh migrate` keeps a drain from ending safe, with "libvirt on HOST runs the domain", although that is listed elsewhere.** The answer is right. That host cannot tell a broken migration from a slow one,
+  which may bring the guest at any moment, and `virsh list` there shows the domain too. operations.md says what to do. This is by reading.
 - **`vm delete` of over 30 guests fails after it has deleted some.** It checks every name first. `image prune` [did not](bugs/refused-prune-has-pruned-some-images.md).
 
 ## The coordinator's answers

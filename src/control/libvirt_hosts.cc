@@ -68,7 +68,9 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
       known.move_needs = needs.size();
       for (const uint32_t position : domain.needs_of_moves_alone()) {
-        if (std::cmp_less(position, domain.needs_size())) known.of_moves_alone.insert(position);
+        if (std::cmp_greater_equal(position, domain.needs_size())) continue;
+        const auto found = std::ranges::find(needs, domain.needs(static_cast<int>(position)));
+        if (found != needs.end()) known.of_moves_alone.insert(found - needs.begin());
       }
       needs.insert(needs.end(), domain.boot_needs().begin(), domain.boot_needs().end());
       for (const std::string& need : needs) {

@@ -35,9 +35,10 @@ Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes) {
       co_await give_back(ledger, self.host, std::move(failure));
       continue;
     }
-    const auto after = co_await ledger.change(
-        ledger::report_request(self, name, instance, proto::ChangeGuest::Report::GONE),
-        ledger::kCallTimeout);
+    proto::ChangeGuest farewell =
+        ledger::report_request(self, name, instance, proto::ChangeGuest::Report::GONE);
+    farewell.mutable_report()->set_may_still_run(true);
+    const auto after = co_await ledger.change(std::move(farewell), ledger::kCallTimeout);
     if (!after) co_await notes.erase(uuid);
   }
   if (notes.all().empty()) co_return;

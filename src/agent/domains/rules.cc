@@ -24,6 +24,10 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
   if (record == nullptr) {
     return instance.alive && instance.held ? InstanceFate::kLeave : InstanceFate::kForget;
   }
+  // The deletion of a record ends no domain, and this is no spare copy. If it is still paused, an
+  // administrator may have started it elsewhere since.
+  if (record->stayed_on() == self.host && instance.alive && instance.held)
+    return instance.runs ? InstanceFate::kRelease : InstanceFate::kUnmanaged;
   const RunDecision decision = ledger::may_run(*record, self, instance.id);
   if (decision != RunDecision::kEnd) {
     if (!instance.alive) return InstanceFate::kForget;

@@ -16,6 +16,7 @@ struct DomainInstance {
   bool held = false;  // as in Vmm::is_held()
   bool managed = false;
   bool arrived = false;  // a move has brought it, by this host's own note
+  bool runs = false;     // libvirt is asked only if the record has `stayed_on`
 };
 
 enum class InstanceFate {

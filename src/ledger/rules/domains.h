@@ -43,7 +43,8 @@ Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason
 
 // The owner no longer runs the domain. If another host has said that it does, that one is to take
 // it up. If none has yet, one that was migrated is STOPPED. Otherwise as give_up_domain().
-Effect leave_owner(const proto::GuestRecord& guest, bool was_migrated, const RequestContext& in);
+Effect leave_owner(const proto::GuestRecord& guest, const proto::ChangeGuest::Report& report,
+                   const RequestContext& in);
 
 // Whether no host runs the guest by the ledger's word, or is about to. Whoever runs such a domain
 // takes it up.

@@ -41,6 +41,7 @@ struct RequestContext {
   std::string caller;          // by its certificate
   std::string caller_boot_id;  // by its HostRecord
   bool move_decided = false;   // the change's move id has a MoveRecord
+  std::string stayed_on;       // that move's source, if the guest never left it
   bool drain_running = false;  // the drain that an OpenMove names
   int64_t term = 0;            // the present coordinator's
   std::string cordoned;        // a place that a HandOver would make use of, if there is one

@@ -221,7 +221,7 @@ TEST(Domains, ThatLeaveAsTheyArriveKeepTheirSourcesDefinitionUntilAnotherHostHas
   const Effect transient = by("b", &left, request("previous_instance: 2"));
   EXPECT_EQ(transient.guest->only_definition().first_instance(), 1);
   EXPECT_EQ(transient.new_leftover, "");
-  EXPECT_EQ(leave_owner(*transient.guest, false, {.caller = "b"}).new_leftover, "");
+  EXPECT_EQ(leave_owner(*transient.guest, {}, {.caller = "b"}).new_leftover, "");
 
   ChangeGuest change = request("previous_instance: 2 previous_digest: 7");
   change.mutable_take_up()->set_saved(

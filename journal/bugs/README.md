@@ -14,9 +14,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
-- **Open:** [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
+- **Open:** [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
-- **Partly fixed:** [The spare copy of a committed move stays for ever if `run_dir` is emptied](committed-spare-stays-without-run-dir.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
@@ -24,6 +23,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
 - [A domain stays in its quiet stop until the store answers](quiet-stop-outlasts-a-restart-without-the-store.md)
 - [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
+- [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
@@ -44,20 +44,21 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The source's copy is resumed after others ran the arrived one, if libvirtd missed its end](stale-copy-resumes-while-libvirtd-is-down.md)
 - [The source's paused copy can be resumed while its daemon is down](held-copy-is-resumed-while-its-daemon-is-down.md)
 - [The source's whole copy is destroyed for a domain that never ran elsewhere](intact-copy-is-destroyed-for-one-that-never-ran.md)
+- [The spare copy of a committed move stays for ever if `run_dir` is emptied](committed-spare-stays-without-run-dir.md)
 - [The spare copy of a move takes the disks away from the running guest](spare-copy-takes-the-guests-disks.md)
 - [With default ownership, a drain with no fault hangs the source's libvirtd](owners-lock-hangs-the-sources-libvirt.md)
 - [libvirtd 9.0 crashes if the daemon dies as it opens a latch](libvirtd-crashes-as-a-latch-opens.md)
 
 ## A guest gets another disk (`disks`)
 
-- **Partly fixed:** [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
-- **Partly fixed:** [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
+- [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
 - [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
 - [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
+- [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
 - [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
@@ -70,11 +71,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
-- **Partly fixed:** [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
 - **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
+- [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
 - [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
 - [A domain that is migrated on just after it has arrived runs twice](arrived-domain-that-is-migrated-on-runs-twice.md)
@@ -84,6 +85,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
 - [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
+- [A source lets its kept definition start while the guest runs elsewhere](only-definition-loses-its-guard.md)
 - [After a backup is accepted, a guest on a host that was added since runs twice](backup-doubles-a-guest-on-a-host-that-it-lacks.md)
 - [After a backup is accepted, a host that returns boots a domain that was restarted elsewhere](returning-host-vouches-against-a-backup.md)
 - [After a start that has failed, the guard lets anybody start the domain](failed-start-leaves-its-permit.md)
@@ -98,8 +100,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A domain is booted from the wrong state (`boot`)
 
-- **Open:** [A snapshot on top of a reused, idle overlay is missed](snapshot-above-an-idle-overlay-is-missed.md)
-- **Open:** [A snapshot that takes a scratch file's name and inode is passed over](snapshot-in-a-scratch-files-place-is-passed-over.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
@@ -109,15 +109,20 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain is booted on its former host, with a new TPM](former-host-boots-with-old-state.md)
 - [A domain that was stopped during an outage of the store is booted after a loss of power](old-list-erases-the-note-of-a-stop.md)
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
+- [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
 - [A snapshot of a domain that has just arrived is forgotten at its next boot](snapshot-of-an-arrived-domain-is-forgotten.md)
 - [A snapshot of an arrived domain is forgotten if the domain stops before it is defined](snapshot-of-a-stopped-arrival-is-forgotten.md)
+- [A snapshot on top of a reused, idle overlay is missed](snapshot-above-an-idle-overlay-is-missed.md)
+- [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
+- [A snapshot that takes a scratch file's name and inode is passed over](snapshot-in-a-scratch-files-place-is-passed-over.md)
 - [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
 - [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
 - [A transient domain is restarted from a host's old definition](transient-domain-boots-an-old-definition.md)
+- [A transient domain that is made anew on a cut-off host is booted elsewhere on its old disk](transient-domain-made-anew-gets-no-mark.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
@@ -127,6 +132,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Gangway removes what is not its leftover (`deleting`)
 
+- [A checkpoint of a domain that has just arrived is deleted](checkpoint-of-an-arrived-domain-is-deleted.md)
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
 - [A daemon that returns deletes the firmware variables of a domain that `virsh migrate` has brought](returning-daemon-deletes-a-migrated-domains-variables.md)
 - [A daemon that returns destroys a domain that was restored paused](restored-domain-is-taken-for-an-unfinished-copy.md)
@@ -134,6 +140,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
 - [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
 - [A renamed host destroys and undefines its running domains](renamed-host-destroys-its-domains.md)
+- [A returning source destroys a running domain whose record was deleted](returning-source-destroys-a-deleted-domain.md)
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
 - [Accepting a backup from the middle of a move ends the running guest](backup-from-a-drain-ends-a-running-guest.md)
 - [After a backup is accepted, the documented steps undefine a domain's only definition](backup-undefines-the-only-definition.md)
@@ -148,7 +155,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A move misses what happens to its domain (`meanwhile`)
 
-- **Open:** [A step of a hook that has its own process group outlives the daemon](step-of-a-hook-outlives-the-daemon.md)
+- **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A destination's next daemon resumes a domain that others have resumed and suspended](suspend-after-finish-is-undone.md)
 - **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
@@ -158,19 +165,23 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
+- [A drain refuses for good a domain that `virsh migrate` has paused](anothers-migration-is-taken-for-a-lasting-obstacle.md)
 - [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
+- [A step of a hook that has its own process group outlives the daemon](step-of-a-hook-outlives-the-daemon.md)
 - [A suspend after an earlier stop in the same move is undone if libvirtd restarts](second-stop-is-taken-for-a-repeat.md)
 - [A suspended domain is resumed](suspended-domain-is-resumed.md)
 - [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
 - [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
 - [`virsh reboot` during a drain leaves the guest off](reboot-in-a-drain-leaves-the-guest-off.md)
+- [`virsh suspend` is undone as a move begins](suspend-as-a-move-begins-is-undone.md)
 
 ## A disk fails, and its daemon lives on (`vault`)
 
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
+- [A field that a host does not know garbles its list of assignments](unknown-field-garbles-a-kept-reply.md)
 - [A host serves a damaged frame, and does not notice](served-damage-starts-no-check.md)
 - [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - [A host with a hung disk and an `after_move` hook cannot be drained](hung-disk-and-a-hook-stop-a-drain.md)
@@ -189,9 +200,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The store is erased or stays down (`store`)
 
-- **Partly fixed:** [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
+- [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
 - [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
@@ -202,6 +213,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
@@ -212,7 +224,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
-- **Open:** [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
 - **Partly fixed:** [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
@@ -232,11 +243,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A hostile host's domain uses other domains' disks on storage that only its new host has](domain-uses-storage-that-its-host-lacks.md)
 - [A hostile host's flood pushes a neighbour out of its rack](flood-pushes-a-host-out-of-its-rack.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
+- [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
 - [A hostile host's transient domain is restarted unchecked by the host that it has come to](hostile-transient-domain-counts-as-the-hosts-own.md)
 - [A hostile source makes a file writable that its domain may only read](followed-disk-makes-a-read-only-file-writable.md)
 - [A planted domain gets a departed domain's firmware variables and TPM](domain-inherits-a-departed-domains-tpm.md)
 - [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
+- [A revoked administrator's export goes on](revoked-administrator-goes-on-exporting.md)
 - [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
 - [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
 - [A store that has reached its quota takes no writes until an administrator clears its alarm](full-store-stays-down.md)
@@ -255,19 +268,23 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
-- **Open:** [A host that is off through two losses of the store ends the wait for missing hosts](mark-of-an-earlier-loss-ends-the-wait.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
 - [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
+- [A host that has been forgotten is called safe](forgotten-host-is-called-safe.md)
+- [A host that is off through two losses of the store ends the wait for missing hosts](mark-of-an-earlier-loss-ends-the-wait.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
 - [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
 - [A rack is called safe with a member of the store whose control daemon has never run](member-without-settings-is-in-no-rack.md)
 - [A rack that the store needs is called safe if its hosts are being drained](rack-joins-a-drain-of-its-hosts.md)
+- [A replaced control host hides its successor's rack](replaced-control-host-hides-its-successors-rack.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
+- [A second loss of the store ends the wait for the hosts of the first](second-loss-ends-the-wait-of-the-first.md)
+- [An acceptance that was interrupted goes by an older mark when it is repeated](interrupted-acceptance-takes-an-older-mark.md)
 - [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
 - [An empty id is taken for the latest drain, which may be safe](empty-id-names-the-latest-drain.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
@@ -278,8 +295,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A lost guest stays down, or is called running (`down`)
 
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
+- [A CD that is not in its definition keeps a domain down](deleted-cd-keeps-a-domain-down.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
+- [A domain that has a snapshot is never restarted on another host](domain-with-a-snapshot-is-never-restarted.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
 - [A domain that is stopped and started at once can be forgotten with its host](restarted-domain-is-lost-between-its-records.md)
 - [A domain that no longer exists is said to be kept](transient-domain-is-said-to-be-kept.md)
@@ -288,6 +307,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
+- [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
 - [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
@@ -298,6 +318,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
+- [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
 - [A true `confirm-off` is withdrawn when a partition ends](true-confirm-off-is-withdrawn.md)
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
 - [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
@@ -313,6 +334,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
+- [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
 
@@ -331,12 +353,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
-- **Partly fixed:** [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
+- [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
+- [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
+- [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [One daemon that is over its `daemon_memory` leaves its rack without a leader](host-short-of-memory-closes-its-rack.md)
 - [One expired certificate closes a whole rack](expired-certificate-closes-a-rack.md)
@@ -354,11 +378,16 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A drain whose client has gone starts late, and undoes an uncordon](slow-drain-request-undoes-an-uncordon.md)
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
+- [A dry run during a drain counts the images of moving guests twice](dry-run-counts-a-moving-guests-disk-twice.md)
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
+- [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
+- [A later answer omits a domain that was defined since the drain](later-answer-omits-a-new-definition.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
+- [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
@@ -366,15 +395,19 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
+- [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
+- [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
+- [The dry run does not ask about all disks of a domain that has many](dry-run-misses-a-disk-among-many.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
+- [Two revocations at once lose one](revocations-at-once-lose-one.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
 - [`certs revoke --superseded` leaves a demoted administrator's certificate valid](superseded-keeps-a-demoted-administrator.md)
@@ -384,6 +417,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
 - [`vm reboot` of a running guest succeeds, and does nothing](vm-reboot-succeeds-and-reboots-nothing.md)
+- [`vm reboot` takes an automatic restart for its own](vm-reboot-takes-a-restart-for-its-own.md)
 
 ## The cap is passed (`cap`)
 
@@ -413,11 +447,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A test fails by chance (`chance`)
 
-- **Open:** [A test's count of restores fails by chance](a-count-of-restores-fails-by-chance.md)
 - [A scrubber repairs what a test has damaged](a-scrubber-repairs-what-a-test-has-damaged.md)
 - [A test asks libvirt about a job that is still incoming](a-test-asks-for-an-incoming-job.md)
 - [A test program crashes as it exits](a-test-program-crashes-as-it-exits.md)
 - [A test sets a cue while the background hasher reads it](cue-is-set-while-the-hasher-reads-it.md)
+- [A test's count of restores fails by chance](a-count-of-restores-fails-by-chance.md)
 - [A test's log is freed while another thread writes to it](captured-log-frees-a-sink-in-use.md)
 - [A test's small cluster stands still on a busy machine](a-small-cluster-stands-still-on-a-busy-machine.md)
 - [A test's supervisor starts before its run directory exists](a-supervisor-starts-before-its-run-directory-exists.md)
@@ -425,3 +459,4 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)
 - [The simulator misses a throttle that outlasts its move](simulator-misses-a-throttle-that-stays.md)
+- [`gangwayd leave` fails although it has given the domain back](leave-fails-although-it-gave-the-domain-back.md)

@@ -83,7 +83,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // with its memory, or adopted, until note_running().
   enum class Pause { kNone, kForMove, kUnknown };
   Pause pause() const { return pause_; }
-  void note_pause(Pause pause) { pause_ = pause; }
+  void note_pause(Pause pause) { pause_ = pause; }  // any thread may call
   void retire();
   bool retired() const { return retired_; }
   Task<bool> wait_until_retired(Time deadline);
@@ -101,7 +101,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   page::DigestTable table_;
   PageTracker tracker_;
   std::atomic<Time> swept_at_;
-  Pause pause_;
+  std::atomic<Pause> pause_;
   bool has_run_here_ = false;
   bool retired_ = false;
   CondVar retiring_;

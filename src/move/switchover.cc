@@ -6,8 +6,11 @@ namespace gangway::move {
 
 Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   began_ = paused_at;
-  guest_.note_pause(guest::LocalGuest::Pause::kForMove);
-  co_await blocking().run([&] { guest_.vmm().departure().pause(); }, Priority::kUrgent);
+  const auto pause = [&] {
+    guest_.note_pause(guest::LocalGuest::Pause::kForMove);  // no sooner: the threads may hang
+    guest_.vmm().departure().pause();
+  };
+  co_await blocking().run(pause, Priority::kUrgent);
   stats_.set_stopped_us(elapsed_us());
   const Time reading_began = now();
   work_.start([this, deadline]() -> Task<> {

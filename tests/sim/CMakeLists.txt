@@ -20,6 +20,7 @@ else()
   set_tests_properties(Simulator Simulator.Stalls Simulator.Steering Simulator.Domains
     PROPERTIES LABELS long)
   add_test(NAME Simulator.Stalls.RefusedCopy COMMAND gangway-sim --stalls --seed 7101094)
+  add_test(NAME Simulator.Stalls.HangBeforeAPause COMMAND gangway-sim --stalls --seed 8003516)
   add_test(NAME Simulator.Stalls.FirstSeeds COMMAND gangway-sim --stalls --seeds 4)
   add_test(NAME Simulator.Domains.FirstSeeds COMMAND gangway-sim --domains --seeds 20)
   add_test(NAME Simulator.Standstills COMMAND gangway-sim --standstills --seeds 50)

@@ -16,7 +16,8 @@ struct DomainInstance {
   bool held = false;  // as in Vmm::is_held()
   bool managed = false;
   bool arrived = false;  // a move has brought it, by this host's own note
-  bool runs = false;     // libvirt is asked only if the record has `stayed_on`
+  bool runs =
+      false;  // libvirt is asked only of a held one, if its record is FOUND or has `stayed_on`
 };
 
 enum class InstanceFate {

@@ -162,6 +162,11 @@ constexpr Duration kRepeatedWithin = 10min;  // no client repeats a request for 
 bool was_just_rebooted(const Records& records, const std::string& guest, const std::string& actor) {
   if (records.ledger.guests.find(guest)->starting() == State::BOOTING) return true;
   for (const auto& [name, event] : records.events.all() | std::views::reverse) {
+    // What came before its creation was about another guest of this name.
+    if (event.record.kind() == "create" &&
+        (" " + event.record.text() + " ").find(" " + guest + " ") != std::string::npos) {
+      return false;
+    }
     if (event.record.subject() != guest || event.record.actor() != actor) continue;
     const Duration age = (unix_ms() - event.record.unix_ms()) * 1ms;
     const std::string& kind = event.record.kind();

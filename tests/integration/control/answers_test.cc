@@ -206,6 +206,17 @@ TEST_F(AnswersTest, OnlyTheCallersRecentRebootIsTakenForTheOneThatIsAskedFor) {
     for (const std::string& key : keys)
       co_await rewrite(log, key, [](auto& event) { event.set_actor("ada"); });
     co_await guest_api().reboot_vms(names, "ada");
+    const proto::EventRecord latest = *log.find(keys.back());
+    co_await rewrite(log, keys.back(), [&](auto& event) {
+      event.set_kind("create");
+      event.set_text("other " + name);
+    });
+    co_await rewrite(log, keys.front(), [&](auto& event) {
+      event.set_kind("rebooted");
+      event.set_subject(name);
+    });
+    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
+    co_await rewrite(log, keys.back(), [&](auto& event) { event = latest; });
     for (const std::string& key : keys)
       co_await rewrite(log, key, [](auto& event) { event.set_unix_ms(unix_ms() - 24h / 1ms); });
     EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);

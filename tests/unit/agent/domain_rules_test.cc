@@ -46,6 +46,15 @@ TEST(DomainInstances, FollowTheirMoves) {
   EXPECT_EQ(fate({.held = true}, kAnotherLife), InstanceFate::kDestroy);
 }
 
+TEST(DomainInstances, ThatNeverLeftAreNotDestroyedForWantOfARecord) {
+  constexpr char kDeleted[] =
+      "owner: '' instance: 0 first_instance: 0 state: DELETING stayed_on: 'a'";
+  EXPECT_EQ(fate({.held = true, .runs = true}, kDeleted), InstanceFate::kRelease);
+  EXPECT_EQ(fate({.held = true}, kDeleted), InstanceFate::kUnmanaged);
+  EXPECT_EQ(fate({.held = true, .runs = true}, "state: FOUND instance: 2 first_instance: 2"),
+            InstanceFate::kRelease);
+}
+
 TEST(DomainInstances, AnAbortedArrivalIsDestroyed) {
   EXPECT_EQ(fate({.held = true, .arrived = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
   EXPECT_EQ(fate({.arrived = true}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);

@@ -221,7 +221,13 @@ TEST(Domains, ThatLeaveAsTheyArriveKeepTheirSourcesDefinitionUntilAnotherHostHas
   const Effect transient = by("b", &left, request("previous_instance: 2"));
   EXPECT_EQ(transient.guest->only_definition().first_instance(), 1);
   EXPECT_EQ(transient.new_leftover, "");
-  EXPECT_EQ(leave_owner(*transient.guest, {}, {.caller = "b"}).new_leftover, "");
+  const std::string lost_track = leftover_name("s", id_of_lost_track(1));
+  EXPECT_EQ(leave_owner(*transient.guest, {}, {.caller = "b"}).new_leftover, lost_track);
+  GuestRecord running = *transient.guest;
+  running.set_state(GuestRecord::RUNNING);
+  EXPECT_EQ(leave_owner(running, {}, {.caller = "b"}).new_leftover, "");
+  const auto farewell = with(ChangeGuest::Report(), "may_still_run: true");
+  EXPECT_EQ(leave_owner(running, farewell, {.caller = "b"}).new_leftover, lost_track);
 
   ChangeGuest change = request("previous_instance: 2 previous_digest: 7");
   change.mutable_take_up()->set_saved(

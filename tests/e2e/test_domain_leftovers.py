@@ -106,12 +106,16 @@ def test_a_start_by_hand_removes_the_link_that_a_lost_source_has_left(lab):
 
 
 def test_a_domain_is_restarted_though_its_shared_base_image_has_been_written_to(lab):
-    """As by a `virsh blockcommit` that the loss of power cuts short."""
+    """As by a `virsh blockcommit` that the loss of power cuts short. The overlay is written last:
+    otherwise the files are those of a commit that has pivoted, and the restart must wait."""
     fleet = Fleet(lab)
     base = image(lab.layout.guests / "base.img", "May")
     fleet.start(SOURCE, "web", devices=qcow2(lab, "web", "-b", base, "-F", "raw"), autostart=True)
     fleet.wait_until_listed({"web": SOURCE})
     with open(base, "r+") as file:
         file.write("June")
+    os.truncate(base, base.stat().st_size + 4096)
+    later = base.stat().st_mtime + 0.01
+    os.utime(lab.layout.guests / "web.qcow2", (later, later))
     fleet.cut_power(SOURCE)
     wait_for(lambda: fleet.running().get("web", SOURCE) != SOURCE, 120)

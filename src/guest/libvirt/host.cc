@@ -234,6 +234,7 @@ class Host final : public DomainHost {
               is_own_xml ? unpack_xml(saved) : checked_xml(to, unpack_xml(saved), uuid, allowed));
           const auto disks = written_disks(to, parse_xml(xml).first_child());
           refuse_covered_disks(disks, saved);
+          refuse_outdated_overlays(to, parse_xml(xml).first_child(), saved);
           refuse_marked_disks(disks, uuid, last_run);
           const DomainHandle made(
               check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));

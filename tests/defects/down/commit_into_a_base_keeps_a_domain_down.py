@@ -4,10 +4,12 @@ same file on every host, so the domain must be restarted.
 With `control`, the job has been aborted before."""
 
 # Breaks: H4, C4
+# Open: if the base was written last, the commit may have pivoted.
 
 import sys
 
 import libvirt
+import libvirt_qemu
 from common import attempt
 from disk_jobs import disk_xml, overlay_on, publish_label, works, writer_image
 from harness import wait_for
@@ -32,8 +34,14 @@ def case(lab, fleet):
     lab.command("strike", "pause", A)
     size = disk.stat().st_size
     wait_for(lambda: "control" in sys.argv or disk.stat().st_size > size)
+    # The guest falls idle after one more write, which the job then copies.
+    domain.suspend()
+    write = 'qemu-io -d virtio-disk0/virtio-backend "write 100M 4k"'
+    libvirt_qemu.qemuMonitorCommand(domain, write, libvirt_qemu.VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP)
+    written = disk.with_name("db.backup").stat().st_mtime
+    soon(lambda: disk.stat().st_mtime > written, 5)
     fleet.cut_power(A)
-    wait_for(lambda: hosts_running(fleet, "db") or "could run it;" in note_on(lab, "db"), 90)
+    wait_for(lambda: hosts_running(fleet, "db") or "backing file" in note_on(lab, "db"), 90)
     if not soon(lambda: hosts_running(fleet, "db"), 10):
         attempt(lab, "vm", "reboot", "db", timeout=10)
     hosts = soon(lambda: hosts_running(fleet, "db"), 10)

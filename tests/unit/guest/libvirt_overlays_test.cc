@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "guest/libvirt/definition/change_marks.h"
+#include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/overlays.h"
 
 namespace gangway::guest::libvirt {
@@ -97,6 +98,28 @@ TEST_F(Traces, AScratchFileWithoutDataIsPassedOverOnlyUntilItIsWritten) {
     image_with(data);
     EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error);
   }
+}
+
+TEST_F(Traces, ABackingFileThatWasWrittenLastMustBeAsItsHostSawIt) {
+  overlay("images/db/middle", "disk");
+  const Path top = overlay("images/db/top", "middle");
+  fs::last_write_time(top, fs::last_write_time(top) + 1min);
+  proto::SavedDomain saved;
+  const auto boot = [&](const char* format) {
+    const pugi::xml_document xml = parse_xml(fmt::format(
+        "<domain><devices><disk><driver type='{}'/><source file='{}'/></disk></devices></domain>",
+        format, top.string()));
+    refuse_outdated_overlays(nullptr, xml.first_child(), saved);
+  };
+  EXPECT_NO_THROW(boot("qcow2"));
+  EXPECT_TRUE(words_for_backing_files(top).empty());
+  fs::last_write_time(disk_, fs::last_write_time(top) + 1ms);
+  EXPECT_THROW(boot("qcow2"), Error);
+  EXPECT_NO_THROW(boot("raw"));
+  for (const std::string& word : words_for_backing_files(top)) saved.add_idle_overlays(word);
+  EXPECT_NO_THROW(boot("qcow2"));
+  fs::last_write_time(disk_, fs::last_write_time(top) + 2ms);
+  EXPECT_THROW(boot("qcow2"), Error);
 }
 
 TEST_F(Traces, AMarkIsAboutOneInstanceAndFollowsNoLink) {

@@ -26,6 +26,7 @@ constexpr auto kFlushTime = std::chrono::seconds(5);
 // is always read to its end.
 constexpr size_t kMaxEntries = 20'000;
 constexpr auto kMaxSearchTime = std::chrono::seconds(2);
+constexpr int kMaxDepth = 32;  // of a backing chain
 
 // It asks no file server, since the directory may be a mount that hangs. Nothing for a link.
 std::optional<dev_t> file_system_of(const Path& directory) {
@@ -67,7 +68,6 @@ std::string word_while_unchanged(const Path& image) {
 
 // Whether the disk is in the image's backing chain. The images in between may be idle, or old.
 bool lies_on(const Path& image, const FileId& disk) {
-  constexpr int kMaxDepth = 32;
   const std::optional<FileId> top = file_id(image);
   Path below = backing_file_of(image);
   for (int depth = 0; top && !below.empty() && depth < kMaxDepth; ++depth) {
@@ -127,11 +127,33 @@ Path find_overlay(const Path& disk, const proto::SavedDomain& saved) {
   return {};
 }
 
-}  // namespace
+// The files of the image's backing chain that are not older than it. Each has a word that holds
+// until somebody writes to it, and that a true copy has too.
+std::map<Path, std::string> newer_backing_files(const Path& image) {
+  const auto written = [](const Path& file) -> std::optional<std::pair<time_t, int64_t>> {
+    struct stat status{};
+    as_root_or_owner(file, [&] { return ::stat(file.c_str(), &status) == 0; });
+    // The files of /proc, some of which a reader waits for, have no size.
+    if (!S_ISREG(status.st_mode) || status.st_size == 0) return std::nullopt;
+    return std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  std::map<Path, std::string> newer;
+  const auto top = written(image);
+  Path file = image;
+  for (int depth = 0; top && depth < kMaxDepth; ++depth) {
+    file = backing_file_of(file);
+    const auto at = file.empty() ? std::nullopt : written(file);
+    if (!at) break;
+    if (at < top) continue;
+    const std::string text = fmt::format("{} {} {}", file.string(), at->first, at->second);
+    newer[file] = fmt::format("{:x}", page::hash_text(text));
+  }
+  return newer;
+}
 
-std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
+std::set<Path> files_of(virConnectPtr connection, const pugi::xpath_node_set& sources) {
   std::set<Path> disks;
-  for (const pugi::xpath_node& found : domain.select_nodes("devices/disk[not(readonly)]/source")) {
+  for (const pugi::xpath_node& found : sources) {
     const pugi::xml_node source = found.node();
     const Path disk = source.attribute("volume") ? path_of_volume(connection, source)
                                                  : Path(source.attribute("file").value());
@@ -139,6 +161,24 @@ std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
     if (disk.is_absolute() && !fs::is_block_file(disk, ignored)) disks.insert(disk);
   }
   return disks;
+}
+
+// A raw disk's first bytes are the guest's, and no header.
+std::set<Path> written_images(virConnectPtr connection, pugi::xml_node domain) {
+  return files_of(connection,
+                  domain.select_nodes("devices/disk[not(readonly)][driver/@type='qcow2']/source"));
+}
+
+}  // namespace
+
+std::set<Path> written_disks(virConnectPtr connection, pugi::xml_node domain) {
+  return files_of(connection, domain.select_nodes("devices/disk[not(readonly)]/source"));
+}
+
+std::vector<std::string> words_for_backing_files(const Path& image) {
+  std::vector<std::string> words;
+  for (const auto& [file, word] : newer_backing_files(image)) words.push_back(word);
+  return words;
 }
 
 // A backup writes each cluster of its scratch file once. So the first tells the file from a later
@@ -164,6 +204,9 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
   const auto add = [&](const std::string& word) {
     if (!word.empty() && saved.idle_overlays_size() < kMaxListed) saved.add_idle_overlays(word);
   };
+
+  for (const Path& image : written_images(connection, live))
+    std::ranges::for_each(words_for_backing_files(image), add);
 
   pugi::xml_document status;
   status.load_file(fmt::format("{}/{}.xml", kStateDirectory, live.child_value("name")).c_str());
@@ -208,6 +251,20 @@ void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain&
                 "its disk {:.150} has an overlay, {:.150}, that its last known definition lacks. "
                 "Let its own host start it, or `touch` the disk if that overlay is of no use",
                 disk.string(), overlay.string());
+  }
+}
+
+// It allows no slack: a commit that is under way and one that has pivoted leave the same files.
+void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
+                              const proto::SavedDomain& saved) {
+  for (const Path& image : written_images(connection, domain)) {
+    for (const auto& [file, word] : newer_backing_files(image)) {
+      if (has(saved.idle_overlays(), word)) continue;
+      throw Error(Error::kCorrupt,
+                  "its disk {:.150} is older than its backing file {:.150}, as after a commit. Let "
+                  "its own host start it, or `touch` the disk if no commit has pivoted",
+                  image.string(), file.string());
+    }
   }
 }
 

@@ -90,6 +90,24 @@ TEST_F(Traces, AScratchFileIsKnownByItsFirstData) {
   EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error);
 }
 
+TEST_F(Traces, AScratchFileMayBeginWithManyZeros) {
+  const std::string first = std::string(1000 * size_t{512}, '\0') + std::string(512, 'a');
+  proto::SavedDomain saved;
+  saved.add_idle_overlays(word_for_scratch_file(image_with(first)));
+  image_with(first + std::string(512, 'b'));
+  EXPECT_NO_THROW(refuse_covered_disks({disk_}, saved));
+}
+
+TEST_F(Traces, AScratchFileThatWasFlushedLateIsPassedOverUntilItIsWritten) {
+  const Path scratch = image_with(std::string(512, 'a'));
+  fs::last_write_time(scratch, fs::last_write_time(disk_) + 1min);
+  proto::SavedDomain saved;
+  saved.add_idle_overlays(word_for_scratch_file(scratch));
+  EXPECT_NO_THROW(refuse_covered_disks({disk_}, saved));
+  fs::last_write_time(scratch, fs::last_write_time(disk_) + 2min);
+  EXPECT_THROW(refuse_covered_disks({disk_}, saved), Error);
+}
+
 TEST_F(Traces, AScratchFileWithoutDataIsPassedOverOnlyUntilItIsWritten) {
   for (const std::string& data : {std::string(), std::string(512, '\0')}) {
     proto::SavedDomain saved;

@@ -184,6 +184,11 @@ std::vector<std::string> words_for_backing_files(const Path& image) {
 // A backup writes each cluster of its scratch file once. So the first tells the file from a later
 // image that has its name and its inode.
 std::string word_for_scratch_file(const Path& image) {
+  // A stop of the guest writes the file's tables, and nothing to the disk.
+  std::error_code error;
+  const auto written = fs::last_write_time(backing_file_of(image), error);
+  if (!error && fs::last_write_time(image, error) > written + kFlushTime)
+    return word_while_unchanged(image);
   std::string data = first_data_of(image);
   if (data.empty()) return word_while_unchanged(image);
   return word_for(image, [&](timespec) { return data; });

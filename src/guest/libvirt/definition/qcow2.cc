@@ -65,7 +65,7 @@ std::string first_data_of(const Path& path) {
   constexpr uint64_t kMaxTables = 1 << 18;  // for 128 TiB, with the usual size of a cluster
   constexpr uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
   constexpr uint64_t kMaxBytes = 1 << 16;
-  constexpr int kMaxClusters = 16;
+  constexpr int kMaxClusters = 1024;  // a host reads them every 5 s, until one has data
   Image image(path);
   const uint64_t bits = image.field(20, 4), count = image.field(36, 4);
   if (bits < kMinClusterBits || bits > kMaxClusterBits || count > kMaxTables) return "";
@@ -82,7 +82,7 @@ std::string first_data_of(const Path& path) {
     if (tables.contains(at)) continue;
     ++clusters;
     std::string data = image.read(at, size);
-    if (data.find_first_not_of('\0') != std::string::npos) return data;
+    if (data.empty() || data.find_first_not_of('\0') != std::string::npos) return data;
   }
   return "";
 }

@@ -6,6 +6,9 @@ namespace {
 using ledger::kFormerStore;
 using ledger::kLatestMark;
 
+// A digest that no store has, so only an administrator ends the wait for it.
+constexpr uint64_t kUnknownHosts = ~uint64_t{0};
+
 bool is_later(const proto::StoreMark& a, const proto::StoreMark& b) {
   return std::pair(a.losses(), a.revision()) > std::pair(b.losses(), b.revision());
 }
@@ -16,6 +19,20 @@ proto::StoreMark latest_disputed(const ledger::Ledger& ledger) {
     if (is_later(dispute.record.mark(), latest)) latest = dispute.record.mark();
   }
   return latest;
+}
+
+// Whether a mark with another count of losses has hosts that neither `latest` nor this store has.
+// It may be the later one: the store that counted more may have been given up for the one before.
+bool has_rival(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
+  const auto is_rival = [&](const proto::StoreMark& mark) {
+    return mark.losses() != latest.losses() && mark.hosts() != 0 &&
+           mark.hosts() != latest.hosts() && mark.hosts() != ledger.hosts_digest();
+  };
+  const proto::StoreMark* awaited = ledger.former.find(kFormerStore);
+  if (awaited != nullptr && (awaited->hosts() == kUnknownHosts || is_rival(*awaited))) return true;
+  return std::ranges::any_of(ledger.disputes.all(), [&](const auto& entry) {
+    return is_rival(entry.second.record.mark());
+  });
 }
 
 // It shows that hosts were missing, whatever an administrator has said.
@@ -59,8 +76,11 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
         (latest.losses() == known->losses() && latest.store() != known->store());
     // A host that was off may bring an older mark, even one of an earlier loss.
     if (!is_new_loss && !is_later(latest, *known)) latest = *known;
+    const bool is_in_doubt = has_rival(cluster.ledger, latest);
+    if (is_in_doubt) latest.set_hosts(kUnknownHosts);
     former.renew(transaction, kLatestMark, latest);
-    if (is_new_loss || latest.hosts() != hosts || has_unknown_host_come(cluster.ledger))
+    if (is_new_loss || is_in_doubt || latest.hosts() != hosts ||
+        has_unknown_host_come(cluster.ledger))
       former.renew(transaction, kFormerStore, latest);
     hosts = latest.hosts();
     return {};

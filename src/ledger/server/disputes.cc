@@ -60,6 +60,7 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   const uint64_t hosts = ledger.hosts_digest();
   stamp.mutable_latest()->set_hosts(ledger.awaits_former_hosts() ? ~hosts : hosts);
   const proto::StoreMark* lost = ledger.former.find(kLatestMark);
+  // The count wraps after a hostile mark. At a ceiling, no later loss would differ from that mark.
   stamp.mutable_latest()->set_losses(std::max(mark.losses(), lost ? lost->losses() + 1 : 0));
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
   const bool too_early =

@@ -88,6 +88,52 @@ TEST_F(AcceptedStoreTest, ASecondLossDoesNotEndTheWaitOfTheFirst) {
   });
 }
 
+// r9-h01 has followed a backup that was given up again. So its mark counts a loss, and is older.
+TEST_F(AcceptedStoreTest, AMarkOfAStoreThatWasGivenUpDoesNotOutrankTheOthers) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::StoreMark given_up = mark_at(8000);
+    given_up.set_losses(1);
+    co_await dispute("r9-h01", given_up);
+    co_await dispute("r9-h02", mark_with_one_more(9000));
+    co_await accept();
+    EXPECT_TRUE(waits());
+
+    given_up.set_revision(8001);  // from a host that was off
+    co_await dispute("r9-h01", given_up);
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
+TEST_F(AcceptedStoreTest, AMarkOfAStoreThatWasGivenUpDoesNotEndTheWait) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::StoreMark given_up = mark_at(8000);
+    given_up.set_losses(1);
+    co_await dispute("r9-h02", mark_with_one_more(9000));
+    co_await accept();
+    co_await dispute("r9-h01", given_up);
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
+TEST_F(AcceptedStoreTest, AMarkWithTheHighestCountDoesNotHideTheNextLoss) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::StoreMark hostile = mark_at(1'000'000);
+    hostile.set_losses(std::numeric_limits<uint32_t>::max());
+    co_await dispute("r9-h01", hostile);
+    co_await dispute("r9-h02", mark_at(8000));
+    co_await accept();
+    EXPECT_FALSE(waits());
+    co_await dispute("r9-h02", mark_with_one_more(9000));
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
 // The first try got as far as r9-h01, so only the host with the older mark still disputes.
 TEST_F(AcceptedStoreTest, AnAcceptanceThatWasInterruptedKeepsTheLatestMark) {
   test([&]() -> Task<> {

@@ -14,7 +14,7 @@ string(JOIN : long_tests
        DrainTest.AGuestWhosePauseCannotFit*
        DrainTest.OverrunsWhileHostsComeAndGo*
        DrainTest.RetriesElsewhere*
-       Etcd.ALoadDoesNotTake*
+       Etcd.ALoad*
        MissingAnswersTest.QuestionsAboutLostDomains*
        Handover.EveryInterleavingOfADomainsTwoMovesAndACrash
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes

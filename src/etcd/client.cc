@@ -19,6 +19,8 @@ constexpr Duration kMinSearchInterval = 1s;  // for the leader
 constexpr Duration kProofTimeout = 2s;
 
 constexpr int kEntriesInPage = 4000;
+// A load whose page does not come in time asks for an eighth when it is tried again, down to this.
+constexpr int kFewestEntriesInPage = 60;
 constexpr int kLargeEntriesInPage = 200;
 constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kRangePath = "/v3/kv/range";
@@ -186,7 +188,8 @@ Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
 Client::Client(net::Credentials& credentials, const Members& members)
     : own_(position_of(credentials.identity().name, members)),
       watched_(own_),
-      hedge_(members.size(), own_) {
+      hedge_(members.size(), own_),
+      entries_in_page_(kEntriesInPage) {
   for (const auto& [name, address] : members) {
     members_.push_back(std::make_unique<Gateway>(credentials, name, address));
   }
@@ -243,14 +246,23 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
       order.push_back(next);
   }
   Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
-  const auto ask = [&](const std::string& request) {
-    return witnesses.read([this, request](size_t member, Time deadline) {
+  const auto ask = [&](std::string request) -> Task<Page> {
+    const Witnesses::Ask ask_member = [this, request](size_t member, Time deadline) {
       return read_page(*members_[member], request, deadline);
-    });
+    };
+    const Time began = now();
+    try {
+      co_return co_await witnesses.read(ask_member);
+    } catch (const Error&) {
+      if (now() - began >= Witnesses::kTimeout)
+        entries_in_page_ = std::max(entries_in_page_ / 8, kFewestEntriesInPage);
+      throw;
+    }
   };
   std::vector<Entry> entries;
   const auto keep = [&](Entry entry) { entries.push_back(std::move(entry)); };
-  co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), keep);
+  co_await read_range(ask, range_of(kFirstKey, kTilde, entries_in_page_, revision), keep);
+  entries_in_page_ = kEntriesInPage;
   page(std::move(entries));
   co_return revision;
 }

@@ -67,7 +67,8 @@ class Client {
   // which are read one at a time, by a transaction that expects them to be absent.
   //
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
-  // Two members must agree on it (etcd/witnesses.h).
+  // Two members must agree on it (etcd/witnesses.h). After a timeout, the next call asks for less
+  // at once.
   Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
 
   // All that one member has at a revision, large values included. Sound members agree on it.
@@ -116,6 +117,7 @@ class Client {
   size_t own_ = 0;  // or the first, if none bears the certificate's name
   size_t watched_;
   Hedge hedge_;
+  int entries_in_page_;  // of the next load
   MemberHealth leader_;  // as last found
   Time next_search_{};
 };

@@ -6,7 +6,6 @@ namespace gangway::etcd {
 namespace {
 
 constexpr Duration kSlow = 2s;
-constexpr Duration kTimeout = 20s;
 constexpr Duration kRetryDelay = 100ms;
 // How long a failed member is still awaited after others have disagreed. It also keeps a caller
 // that tries again from reading the store without a pause.
@@ -14,6 +13,32 @@ constexpr Duration kTieTimeout = 5s;
 
 size_t damage_in(const Page& page) {
   return std::ranges::count(page.entries, true, &Entry::damaged);
+}
+
+// The records that `needed` pages have alike, as far as all pages go. Nothing if any key is in
+// doubt: for each, `needed` pages must agree on exactly one version, or that it is absent.
+std::optional<Page> agreed_records(const std::vector<Page>& pages, size_t needed) {
+  std::map<std::string_view, std::vector<Entry>> versions;
+  std::optional<std::string_view> last;
+  for (const Page& page : pages) {
+    for (const Entry& entry : page.entries) versions[entry.key].push_back(entry);
+    if (page.more && (!last || page.entries.back().key < *last)) last = page.entries.back().key;
+  }
+  Page agreed{.more = last.has_value()};
+  for (const auto& [key, entries] : versions) {
+    if (last && key > *last) break;
+    const Entry* confirmed = nullptr;
+    for (const Entry& entry : entries) {
+      if (entry.damaged || std::cmp_less(std::ranges::count(entries, entry), needed)) continue;
+      if (confirmed != nullptr && *confirmed != entry) return std::nullopt;
+      confirmed = &entry;
+    }
+    const bool is_absent = entries.size() + needed <= pages.size();
+    if (is_absent == (confirmed != nullptr)) return std::nullopt;
+    if (confirmed != nullptr) agreed.entries.push_back(*confirmed);
+  }
+  if (agreed.more && agreed.entries.empty()) return std::nullopt;
+  return agreed;
 }
 
 // The answers for one page.
@@ -93,6 +118,7 @@ Task<Page> Witnesses::read(Ask ask) {
   if (poll->pages.size() < needed_) {
     throw Error(Error::kUnknown, "too few members of the store answer: {}", poll->last_error);
   }
+  if (std::optional<Page> page = agreed_records(poll->pages, needed_)) co_return std::move(*page);
   throw Error(Error::kUnknown,
               "no two members of the store have the same records; start any member that is down, "
               "or see docs/store.md");

@@ -15,6 +15,8 @@ struct Page {
 // Loop only.
 class Witnesses {
  public:
+  static constexpr Duration kTimeout = 20s;  // for one page
+
   // It may run on after read() has returned, so it must own what it uses.
   using Ask = std::function<Task<Page>(size_t member, Time deadline)>;
 
@@ -22,7 +24,8 @@ class Witnesses {
   Witnesses(std::vector<size_t> order, size_t voters);
 
   // Asks one more member whenever one fails, is slow, or differs. If no two agree on a sound page,
-  // it goes by the checksums. If those do not tell who is right, it throws Error::kUnknown.
+  // it goes by the checksums, and then record by record. If that does not tell who is right either,
+  // it throws Error::kUnknown.
   Task<Page> read(Ask ask);
 
  private:

@@ -334,6 +334,7 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
 
     lab.gangway("drains", "watch", status=3)
     forge_saved_definition(lab, "reader", fleet.domain(HOSTILE, "reader").XMLDesc(2))
+    os.utime(files[0], (1e9, 1e9))  # a base that is newer than its overlay is refused for that
     fleet.cut_power(HOSTILE)
     is_refused = lambda: "could not start it" in lab.vms()["reader"]["last_error"]
     wait_for(lambda: is_refused() or fleet.running().get("reader") == VICTIM)

@@ -7,5 +7,4 @@ Cause: safe. State: fixed.
 **The fix.** A mark with another count is no longer ignored, and does not end a wait that stands. If it names hosts that neither the leading mark nor this store has, Gangway cannot tell which are missing, and waits for the administrator.
 That also covers a hostile mark with the highest count, after which the count wraps to 0. Every later mark used to be ignored then.
 **Its cost.** If a host was off through two losses and the hosts have changed, it can take `gangway store accept ID --no-hosts-missing`, and `gangway vm reboot` for a guest that was down.
-**What it does not cover.** [Two stores with the same count](marks-of-two-restores-are-compared.md).
 **The test.** `AcceptedStoreTest.AMarkOfAStoreThatWasGivenUp*`, `AcceptedStoreTest.AMarkWithTheHighestCountDoesNotHideTheNextLoss`, `tests/defects/safe/mark_of_a_store_given_up_ends_the_wait.py`

@@ -21,12 +21,14 @@ proto::StoreMark latest_disputed(const ledger::Ledger& ledger) {
   return latest;
 }
 
-// Whether a mark with another count of losses has hosts that neither `latest` nor this store has.
+// Whether a mark of another loss or restore has hosts that neither `latest` nor this store has.
 // It may be the later one: the store that counted more may have been given up for the one before.
 bool has_rival(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
   const auto is_rival = [&](const proto::StoreMark& mark) {
-    return mark.losses() != latest.losses() && mark.hosts() != 0 &&
-           mark.hosts() != latest.hosts() && mark.hosts() != ledger.hosts_digest();
+    const bool is_comparable =
+        mark.losses() == latest.losses() && mark.accepted_in() == latest.accepted_in();
+    return !is_comparable && mark.hosts() != 0 && mark.hosts() != latest.hosts() &&
+           mark.hosts() != ledger.hosts_digest();
   };
   const proto::StoreMark* awaited = ledger.former.find(kFormerStore);
   if (awaited != nullptr && (awaited->hosts() == kUnknownHosts || is_rival(*awaited))) return true;
@@ -79,6 +81,8 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
     const bool is_in_doubt = has_rival(cluster.ledger, latest);
     if (is_in_doubt) latest.set_hosts(kUnknownHosts);
     former.renew(transaction, kLatestMark, latest);
+    if (is_new_loss)
+      former.renew(transaction, ledger::kAcceptedAt, cluster.ledger.lineage.latest());
     if (is_new_loss || is_in_doubt || latest.hosts() != hosts ||
         has_unknown_host_come(cluster.ledger))
       former.renew(transaction, kFormerStore, latest);

@@ -62,6 +62,8 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   const proto::StoreMark* lost = ledger.former.find(kLatestMark);
   // The count wraps after a hostile mark. At a ceiling, no later loss would differ from that mark.
   stamp.mutable_latest()->set_losses(std::max(mark.losses(), lost ? lost->losses() + 1 : 0));
+  if (const proto::StoreMark* accepted = ledger.former.find(kAcceptedAt))
+    stamp.mutable_latest()->set_accepted_in(accepted->era());
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
   const bool too_early =
       mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));

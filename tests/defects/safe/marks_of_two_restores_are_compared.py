@@ -3,7 +3,7 @@ for the others. A host is added. The store is lost, and the backup accepted whil
 back. Its rack must not be called safe. With `control` the revisions of the first restore did not go higher.
 """
 
-# Open: marks of two restores count the same losses, so they are compared by revision.
+# Slow: accepted_store_test.cc has the same case in a second.
 
 # Breaks: E1, G2
 

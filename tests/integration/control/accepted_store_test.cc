@@ -119,6 +119,22 @@ TEST_F(AcceptedStoreTest, AMarkOfAStoreThatWasGivenUpDoesNotEndTheWait) {
   });
 }
 
+// r9-h01 has followed another restore of the same backup, whose revisions went higher.
+TEST_F(AcceptedStoreTest, MarksOfTwoRestoresAreNotComparedByRevision) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    co_await dispute("r9-h02", mark_at(7000));
+    co_await accept();
+    proto::StoreMark other = mark_at(9000);
+    EXPECT_EQ(other.accepted_in(), ledger().lineage.latest().era());
+    other.set_accepted_in(other.accepted_in() + 1);
+    co_await dispute("r9-h01", other);
+    co_await dispute("r9-h02", mark_with_one_more(8000));
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
 TEST_F(AcceptedStoreTest, AMarkWithTheHighestCountDoesNotHideTheNextLoss) {
   test([&]() -> Task<> {
     co_await add_hosts();

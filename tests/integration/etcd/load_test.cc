@@ -28,8 +28,7 @@ Task<> relay(std::shared_ptr<SlowLink> link, bool is_reply) {
       co_await asio::async_write(to, asio::buffer(bytes, size), asio::use_awaitable);
     }
   } catch (const std::exception&) {
-    boost::system::error_code ignored;
-    to.close(ignored);
+    to.close();
   }
 }
 

@@ -71,7 +71,9 @@ class DomainHost {
   virtual std::string undefine(const std::string& uuid) = 0;
   // Adds the autostart and the checkpoints of `saved` to a definition that is here already. Returns
   // false, and does nothing, if there is none.
-  virtual bool complete(const std::string& uuid, const proto::SavedDomain& saved) = 0;
+  // Only a definition that `may_be_own` has its disks mended.
+  virtual bool complete(const std::string& uuid, const proto::SavedDomain& saved,
+                        bool may_be_own) = 0;
   // Only keeps those, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
   // empty text if the definition must be left to undefine().
   virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }

@@ -46,6 +46,24 @@ Task<Record> DomainReconciler::find_held_instance(std::string guest, Record reco
   co_return record;
 }
 
+// Whether the record of that instance has been deleted, and its last move never handed it over. The
+// name may be another domain's by now, or this host may have taken this one up anew.
+Task<bool> DomainReconciler::has_never_left(const guest::LocalGuest& held, const Record& record) {
+  if (!record) co_return false;
+  if (record->stayed_on() == self_.host) co_return true;
+  const std::string& uuid = held.definition().libvirt().uuid();
+  const proto::DomainNote* note = notes_.find(uuid);
+  if (note == nullptr || note->instance() != held.instance() || record->first_instance() == 0 ||
+      record->first_instance() == note->first_instance() ||
+      (record->owner() != self_.host && record->definition().libvirt().uuid() == uuid)) {
+    co_return false;
+  }
+  proto::ChangeGuest question = ledger::abort_request(held.name(), MoveId{guests_.last_move(held)});
+  question.mutable_abort()->set_first_instance(note->first_instance());
+  const Record answer = co_await ledger_.ask(std::move(question));
+  co_return answer && answer->stayed_on() == self_.host;
+}
+
 Task<bool> DomainReconciler::take_back_if_held(proto::GuestDefinition definition,
                                                InstanceId instance) {
   const Path directory = guests_.directory_of(instance);

@@ -56,7 +56,10 @@ class DomainReconciler {
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
-  Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved);
+  // `has_begun`: an earlier try may have written the definition that is there.
+  Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved,
+                            bool has_begun = false);
+  Task<bool> has_never_left(const guest::LocalGuest& held, const Record& record);
   Task<> destroy(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
   bool is_redefined(guest::DomainHost& host, const std::string& uuid,
                     const proto::DomainNote& note) const;  // it blocks

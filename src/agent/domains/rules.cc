@@ -26,13 +26,8 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
   }
   // The deletion of a record ends no domain, and this is no spare copy. If it is still paused, an
   // administrator may have started it elsewhere since.
-  if (record->stayed_on() == self.host && instance.alive && instance.held)
+  if (instance.has_stayed && instance.alive && instance.held)
     return instance.runs ? InstanceFate::kRelease : InstanceFate::kUnmanaged;
-  // This host may have taken it up anew before it had found the note of its hold.
-  if (record->owner() == self.host && record->state() == GuestRecord::FOUND && instance.held &&
-      instance.runs && record->instance() != instance.id) {
-    return InstanceFate::kRelease;
-  }
   const RunDecision decision = ledger::may_run(*record, self, instance.id);
   if (decision != RunDecision::kEnd) {
     if (!instance.alive) return InstanceFate::kForget;

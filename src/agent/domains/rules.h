@@ -15,9 +15,9 @@ struct DomainInstance {
   bool alive = true;
   bool held = false;  // as in Vmm::is_held()
   bool managed = false;
-  bool arrived = false;  // a move has brought it, by this host's own note
-  bool runs =
-      false;  // libvirt is asked only of a held one, if its record is FOUND or has `stayed_on`
+  bool arrived = false;     // a move has brought it, by this host's own note
+  bool has_stayed = false;  // its record was deleted, and its last move never handed it over
+  bool runs = false;        // libvirt is asked only if it has stayed
 };
 
 enum class InstanceFate {

@@ -72,7 +72,7 @@ bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,
 }
 
 Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
-                                            const proto::SavedDomain& saved) {
+                                            const proto::SavedDomain& saved, bool has_begun) {
   const std::string& uuid = record.definition().libvirt().uuid();
   // An arriving domain is transient until now, and others may have defined it meanwhile. Theirs is
   // the newer definition.
@@ -83,7 +83,7 @@ Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
   bool is_disarmed = false;
   std::string kept;
   co_await libvirt_.run([&](DomainHost& host) {
-    was_defined = was_vacant && host.complete(uuid, saved);
+    was_defined = was_vacant && host.complete(uuid, saved, has_begun);
     if (!was_defined) kept = host.define(uuid, saved);
     is_disarmed = saved.autostart() && host.clear_autostart_above(uuid, room);
     // The ledger has yet to hear of theirs, so no stamp matches.

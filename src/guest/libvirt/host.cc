@@ -199,9 +199,11 @@ class Host final : public DomainHost {
         });
   }
 
-  bool complete(const std::string& uuid, const proto::SavedDomain& saved) override {
-    return connection_.call("defining a domain", uuid,
-                            [=](virConnectPtr to) { return complete_definition(to, uuid, saved); });
+  bool complete(const std::string& uuid, const proto::SavedDomain& saved,
+                bool may_be_own) override {
+    return connection_.call("defining a domain", uuid, [=](virConnectPtr to) {
+      return complete_definition(to, uuid, saved, may_be_own);
+    });
   }
 
   std::string undefine(const std::string& uuid) override {

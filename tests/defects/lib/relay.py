@@ -11,7 +11,7 @@ class Relay:
     """Passes the bytes on. `before(data)` is called first, in either direction, and may wait."""
 
     def __init__(self, lab, host, before):
-        path = lab.folder / "relay"
+        path = lab.folder / f"relay-{host}"
         self.listener = socket.create_server(str(path), family=socket.AF_UNIX)
         self.target = str(lab.layout.host(host).libvirt_run / "libvirt/libvirt-sock")
         self.before = before

@@ -181,7 +181,7 @@ class Host : public guest::DomainHost {
       answering(machine_).define(uuid, {std::stoi(saved.xml()), saved.autostart()});
     return kept;
   }
-  bool complete(const std::string& uuid, const proto::SavedDomain& saved) override {
+  bool complete(const std::string& uuid, const proto::SavedDomain& saved, bool) override {
     if (!answering(machine_).definitions.contains(uuid)) return false;
     if (saved.autostart()) libvirtd(machine_).define(uuid, {definitions()[uuid].version, true});
     return true;

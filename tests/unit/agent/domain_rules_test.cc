@@ -47,12 +47,9 @@ TEST(DomainInstances, FollowTheirMoves) {
 }
 
 TEST(DomainInstances, ThatNeverLeftAreNotDestroyedForWantOfARecord) {
-  constexpr char kDeleted[] =
-      "owner: '' instance: 0 first_instance: 0 state: DELETING stayed_on: 'a'";
-  EXPECT_EQ(fate({.held = true, .runs = true}, kDeleted), InstanceFate::kRelease);
-  EXPECT_EQ(fate({.held = true}, kDeleted), InstanceFate::kUnmanaged);
-  EXPECT_EQ(fate({.held = true, .runs = true}, "state: FOUND instance: 2 first_instance: 2"),
+  EXPECT_EQ(fate({.held = true, .has_stayed = true, .runs = true}, kAnotherLife),
             InstanceFate::kRelease);
+  EXPECT_EQ(fate({.held = true, .has_stayed = true}, kAnotherLife), InstanceFate::kUnmanaged);
 }
 
 TEST(DomainInstances, AnAbortedArrivalIsDestroyed) {

@@ -38,7 +38,7 @@ constexpr Sign kObstacles[] = {
     {"devices/input[@type='passthrough' or @type='evdev']",
      "an input device of its host is passed through to it"},
     {"devices/disk[shareable][not(readonly)][not(@type='network')]"
-     "/driver[@cache='writeback' or @cache='writethrough']",
+     "/driver[@cache='writeback' or @cache='writethrough' or @cache='unsafe']",
      "a shareable disk uses its host's cache, which domains on other hosts do not see; give it "
      "cache='none'"},
     {"devices/filesystem", "a directory of its host is passed through to it"},

@@ -307,13 +307,13 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
 }
 
 bool complete_definition(virConnectPtr connection, const std::string& uuid,
-                         const proto::SavedDomain& saved) {
+                         const proto::SavedDomain& saved, bool may_be_own) {
   const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
   const DomainHandle domain = find_domain(connection, uuid);
   await_snapshot(domain);
   if (!domain || check(virDomainIsPersistent(domain.get())) == 0) return false;
   // It may be the work of a daemon that died before it had caught up.
-  catch_up(connection, uuid, domain, unpack_xml(saved), saved);
+  if (may_be_own) catch_up(connection, uuid, domain, unpack_xml(saved), saved);
   if (saved.autostart()) check(virDomainSetAutostart(domain.get(), 1));
   sync_definitions();
   for (const std::string& checkpoint : checkpoints) {

@@ -27,6 +27,7 @@ std::string prepare_to_undefine(const DomainHandle& domain,
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,
                                const std::string& xml, const proto::SavedDomain& saved);
 bool complete_definition(virConnectPtr connection, const std::string& uuid,
-                         const proto::SavedDomain& saved);  // as DomainHost::complete()
+                         const proto::SavedDomain& saved,
+                         bool may_be_own);  // as DomainHost::complete()
 
 }  // namespace gangway::guest::libvirt

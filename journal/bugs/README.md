@@ -107,6 +107,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A destination that loses power boots a moved domain with blank firmware variables](destination-boots-without-firmware-variables.md)
 - [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
 - [A domain is booted on its former host, with a new TPM](former-host-boots-with-old-state.md)
+- [A domain that is made anew while its cut-off host's daemon is down is booted elsewhere on its old disk](domain-made-anew-without-a-daemon-gets-no-mark.md)
 - [A domain that was stopped during an outage of the store is booted after a loss of power](old-list-erases-the-note-of-a-stop.md)
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
@@ -125,9 +126,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A transient domain that is made anew on a cut-off host is booted elsewhere on its old disk](transient-domain-made-anew-gets-no-mark.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
+- [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
+- [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
 - [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
+- [Domains that share a disk with `cache='unsafe'` are restarted on different hosts](domains-that-share-a-cached-disk-are-parted.md)
 - [The end of a leader's daemon goes unnoticed in a rack that is cut off](leader-of-a-cut-off-rack-ends-unnoticed.md)
 
 ## Gangway removes what is not its leftover (`deleting`)
@@ -140,6 +144,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
 - [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
 - [A renamed host destroys and undefines its running domains](renamed-host-destroys-its-domains.md)
+- [A returning source destroys a deleted domain whose name has a new record](namesake-gets-a-deleted-domain-destroyed.md)
 - [A returning source destroys a running domain whose record was deleted](returning-source-destroys-a-deleted-domain.md)
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
 - [Accepting a backup from the middle of a move ends the running guest](backup-from-a-drain-ends-a-running-guest.md)
@@ -200,8 +205,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The store is erased or stays down (`store`)
 
+- **Partly fixed:** [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
+- [A control daemon behind a slow link never loads the store](slow-link-never-loads-the-store.md)
 - [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
 - [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
@@ -213,13 +220,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
-- [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
 - [Of five members, one that died while it was rejoining blocks the others](dead-rejoiner-blocks-the-others.md)
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
+- [Two members with damage in different records stop every load](two-damaged-members-stop-every-load.md)
 - [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
 
 ## A host that has been taken over harms others (`hostile`)
@@ -288,14 +295,20 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
 - [An empty id is taken for the latest drain, which may be safe](empty-id-names-the-latest-drain.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
+- [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
 - [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
 - [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
+- [The mark of a store that was given up outranks those of the real one](mark-of-a-store-given-up-ends-the-wait.md)
 - [`host forget` lifts the host's cordon](forgotten-host-loses-its-cordon.md)
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
+- **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
+- **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
 - [A CD that is not in its definition keeps a domain down](deleted-cd-keeps-a-domain-down.md)
+- [A `virsh migrate` that ends just as its copy is taken for abandoned kills the guest](finishing-migration-is-killed-as-abandoned.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that has a snapshot is never restarted on another host](domain-with-a-snapshot-is-never-restarted.md)
@@ -307,7 +320,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
-- [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
 - [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
@@ -319,6 +331,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
 - [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
+- [A transient domain that its owner makes anew stays foreign](domain-that-is-made-anew-stays-foreign.md)
 - [A true `confirm-off` is withdrawn when a partition ends](true-confirm-off-is-withdrawn.md)
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
 - [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
@@ -337,6 +350,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
+- [`virsh suspend` in a pull backup keeps a domain from being restarted](suspend-in-a-pull-backup-keeps-a-domain-down.md)
 
 ## A guest stays paused or throttled (`paused`)
 

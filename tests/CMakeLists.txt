@@ -7,7 +7,6 @@ add_dependencies(tests test-programs)
 
 # These get the label "long", which moves them from `make test` to `make test-long`.
 string(JOIN : long_tests
-       Supervisor.*Revoked*
        CancelSwitchover.MoveIsAbortedAtItsFourthLatePause
        CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound
        CancelledMove.RepliesAreWaitedForHoweverLowTheCap

@@ -205,7 +205,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The store is erased or stays down (`store`)
 
-- **Partly fixed:** [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
+- **Open:** [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A control daemon behind a slow link never loads the store](slow-link-never-loads-the-store.md)
@@ -220,6 +220,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [After a revocation, the loss of one more control host stops the store for good](revocation-and-a-loss-stop-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
@@ -368,6 +369,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A drain hangs, or a daemon crashes (`stalls`)
 
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
+- [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
@@ -385,6 +387,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)

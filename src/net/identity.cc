@@ -123,11 +123,6 @@ bool Credentials::is_revoked(const Identity& peer) {
   return revoked_->contains(peer.serial);
 }
 
-bool Credentials::has_revoked_any() {
-  follow_files();
-  return !revoked_->empty();
-}
-
 int64_t Credentials::expiry_unix_seconds() {
   std::tm expiry{};
   ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context())), &expiry);

@@ -40,9 +40,8 @@ class Credentials {
 
   SSL_CTX* context();  // for new connections; SSL_new keeps it alive
   bool is_revoked(const Identity& peer);
-  bool has_revoked_any();
   int64_t expiry_unix_seconds();
-  void follow_files();  // those four do this by themselves
+  void follow_files();  // those three do this by themselves
   const Identity& identity() const { return identity_; }
   const TlsFiles& files() const { return files_; }
 

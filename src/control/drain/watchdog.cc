@@ -34,8 +34,9 @@ void Watchdog::step() {
 
 void Watchdog::observe() {
   next_look_ = now() + kLookInterval;
-  const size_t left = count_things_left();
-  if (left < std::exchange(things_left_, left)) state_.stall.restart(now());
+  // Each count goes by itself, since one guest may come back just as another leaves.
+  const auto left = count_things_left(), before = std::exchange(things_left_, left);
+  if (left.first < before.first || left.second < before.second) state_.stall.restart(now());
 
   const Guests awaited = awaited_guests();
   state_.stall.tick(now(), moves_among(awaited));
@@ -61,12 +62,12 @@ StallClock::Moves Watchdog::moves_among(const Guests& guests) const {
   return moves;
 }
 
-// The count falls with each handover, each commit, and each replica that has left.
-size_t Watchdog::count_things_left() const {
-  size_t left = state_.guests.size() - state_.count(Stage::kGone);
+// A count falls with each handover, each commit, and each replica that has left.
+std::pair<size_t, size_t> Watchdog::count_things_left() const {
+  size_t records = 0;
   for (const auto& host : cluster_.records.hosts_in(state_.record))
-    left += cluster_.ledger.guests_of(host).size();
-  return left;
+    records += cluster_.ledger.guests_of(host).size();
+  return {state_.guests.size() - state_.count(Stage::kGone), records};
 }
 
 // Those that need one of the drain's hosts, and those that the drain's next moves may be queued

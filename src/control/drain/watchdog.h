@@ -18,7 +18,7 @@ class Watchdog {
   using Guests = std::vector<const proto::GuestRecord*>;
 
   void observe();
-  size_t count_things_left() const;
+  std::pair<size_t, size_t> count_things_left() const;
   Guests awaited_guests() const;
   StallClock::Moves moves_among(const Guests& guests) const;
   Task<> ask_hosts(Names hosts);
@@ -28,7 +28,7 @@ class Watchdog {
   ClusterView& cluster_ = state_.cluster;
   Time next_look_;
   Time next_question_;
-  size_t things_left_ = 0;
+  std::pair<size_t, size_t> things_left_;
   double shares_sent_ = 0;  // by the open moves
   SoleTask giving_up_;
 };

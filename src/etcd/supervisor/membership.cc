@@ -148,33 +148,7 @@ void Membership::check_is_successor(const PeerStates& answering) const {
   }
 }
 
-// The store is then as if that member had died while it was rejoining, just after its removal.
-Task<> Membership::remove_revoked(std::string name, PeerStates answering) {
-  const Semaphore::Permit permit = co_await own_turn_.acquire();
-  const auto serves = [&](const auto& peer) { return peer.first != name && peer.second.serving(); };
-  const auto check_can_be_spared = [&](const Json& listed) {
-    const auto votes = [](const Json& entry) { return !entry.value("isLearner", false); };
-    const size_t size = settings_.members.size();
-    if (std::cmp_less(std::ranges::count_if(answering, serves), majority_of(size)) ||
-        std::cmp_not_equal(std::ranges::count_if(listed, votes), size)) {
-      throw Error(Error::kConflict, "the store cannot spare its vote");
-    }
-  };
-  const Json entry = co_await entry_of(name);
-  if (entry.is_null()) co_return;
-  if (!entry.value("isLearner", false)) {
-    check_can_be_spared(co_await entries());
-    const Time renewed = now();
-    co_await take_turn(answering);
-    check_can_be_spared(co_await entries());
-    if (now() > renewed + kTurnLasts) throw Error(Error::kUnknown, "the store answers too slowly");
-  }
-  co_await all_.call("/v3/cluster/member/remove", Json{{"ID", entry.at("ID")}}.dump());
-  spdlog::warn("{} has been removed from the store, since its certificate is revoked", name);
-}
-
 Task<Membership::Seat> Membership::replace(PeerStates answering) {
-  const Semaphore::Permit permit = co_await own_turn_.acquire();
   // A member of this name at another address is the machine that this one replaces.
   const auto is_own = [&](const Json& entry) {
     return is_at(entry, settings_.members.at(settings_.name)) ||
@@ -212,7 +186,6 @@ Task<> Membership::promote() {
 }
 
 Task<> Membership::finish_rejoin() {
-  const Semaphore::Permit permit = co_await own_turn_.acquire();
   Outcome turn = co_await own_.transact(look_at_turn(), 1s);
   if (turn.succeeded || turn.found[kTurnKey].value != settings_.name) co_return;
   co_await own_.transact({.expect = {{kTurnKey, turn.found[kTurnKey].revision}},

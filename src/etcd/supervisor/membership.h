@@ -6,8 +6,8 @@
 
 namespace gangway::etcd {
 
-// The changes that a supervisor makes to the store's membership, all through a healthy majority.
-// Each throws Error, and is safe to repeat. Loop only.
+// The changes that a supervisor makes to the store's membership, all for its own member's sake and
+// all through a healthy majority. Each throws Error, and is safe to repeat. Loop only.
 class Membership {
  public:
   Membership(const SupervisorSettings& settings, net::Credentials& credentials);
@@ -27,9 +27,6 @@ class Membership {
   // A member of this name at another address is removed only if no supervisor that serves has that
   // name at another address than this host's. Otherwise this may be the machine that was replaced.
   Task<Seat> replace(PeerStates answering);
-  // Removes another member, unless that would leave the store more than one voter short, or those
-  // `answering` that serve are no majority without it. It takes the turn, until finish_rejoin().
-  Task<> remove_revoked(std::string name, PeerStates answering);
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
@@ -68,7 +65,6 @@ class Membership {
   net::Credentials& credentials_;
   Client all_;
   Client own_;
-  Semaphore own_turn_{1};   // held while this supervisor uses its turn, or ends it
   Revision idle_turn_ = 0;  // another's, whose supervisor has been silent ever since
   Time idle_since_;
 };

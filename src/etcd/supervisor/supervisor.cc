@@ -11,7 +11,6 @@
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/membership.h"
 #include "etcd/supervisor/quorum_recovery.h"
-#include "etcd/supervisor/revocation.h"
 #include "etcd/supervisor/space.h"
 
 namespace gangway::etcd {
@@ -62,8 +61,6 @@ class Supervisor {
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
-    spawn("removing revoked members",
-          remove_revoked_members(settings_, credentials_, network_, membership_));
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());

@@ -136,6 +136,9 @@ class LibvirtHost:
                     ["mount", "-nt", "overlay", "-o", f"lowerdir={top}:{folder}", "lab", folder]
                 )
             binds |= {Path(overlay, folder): f"/usr/{folder}" for folder in _MODULE_FOLDERS}
+            # Each overlay is another device, but libvirtd and gangwayd must see the same files.
+            if (firmware := Path(overlay, "share/OVMF")).exists():
+                binds[firmware] = "/usr/share/OVMF"
         steps += [["mount", "-n", "--bind", *map(str, bind)] for bind in binds.items()]
         if Path("/dev/kvm").exists():
             steps.append(["mount", "-nro", "bind", str(self._make_kvm_device()), "/dev/kvm"])

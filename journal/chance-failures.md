@@ -106,3 +106,7 @@ Only the first two of these were seen to fail, and [a defect of `gangwayd leave`
 All 136 were then run while their daemons and libvirtd were stopped at random, one at a time, for up to 0.7 s. One failed: `renamed_hosts_delete_their_replicas`.
 An old name still counted as live when the first new one did, so the image was given to the new names. With the old names back, it was out of reach.
 Both scripts that rename a rack now wait until no old name is live. Gangway itself still does not find an image that the store has under a host's former name.
+
+## A word in a lab's path
+
+A test replaced "raw" by "qcow2" in a disk's XML, and its lab's random folder was `gangway-test-ffzraw5l`. The folders' names now use only characters that spell no such word.

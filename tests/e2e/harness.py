@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from gangway_lab.layout import Layout, read_lines
 
 BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).parents[2] / "build/bin"))
 PAGES = 2048  # in each guest, unless a test says otherwise
+# Tests search for words such as "raw" or "db" in texts that have a lab's path, so none may be in it.
+tempfile._RandomNameSequence.characters = "jqxz6789"
 
 
 def _succeeds(*command):

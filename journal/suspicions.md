@@ -75,3 +75,14 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 
 - **Its brief migration job disturbs others.** 130 dry runs went beside backups, dumps, suspensions and a real drain. None of those failed, no move was aborted, and no dry run refused falsely.
   A `virsh suspend` in that very moment holds, but libvirt gives it the reason `migration`, so `vm list` says `paused` and not `suspended`.
+
+## Not yet tried
+
+These come from reading, by independent testers and by developers. None has been reproduced.
+
+- A hostile host's mark may outrank honest ones at an acceptance, by a huge revision.
+- A load of the store shrinks its pages after any timeout, also a silent member's, and keeps them small until a load has ended.
+- A replaced control host may still publish its settings while its successor is rejoining.
+- If a source dies while it moves a suspended domain, the outage may be reported as the move's pause.
+- A list of links that an earlier move has left in `/run/libvirt/gangway` may remove a later move's link.
+- A domain on a pool's volume could neither move nor be restarted after an external snapshot, unless `disk/backingStore[volume]` was allowed. That was seen once.

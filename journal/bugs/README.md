@@ -101,6 +101,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A domain is booted from the wrong state (`boot`)
 
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
+- **Partly fixed:** [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
 - [A definition that follows a snapshot keeps the old image's encryption](followed-disk-keeps-the-old-encryption.md)
@@ -126,7 +127,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A transient domain that is made anew on a cut-off host is booted elsewhere on its old disk](transient-domain-made-anew-gets-no-mark.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
-- [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
@@ -149,6 +149,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
 - [Accepting a backup from the middle of a move ends the running guest](backup-from-a-drain-ends-a-running-guest.md)
 - [After a backup is accepted, the documented steps undefine a domain's only definition](backup-undefines-the-only-definition.md)
+- [After a loss of the store, a returning source destroys a guest that never left](new-store-gets-a-held-domain-destroyed.md)
 - [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
@@ -310,6 +311,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
 - [A CD that is not in its definition keeps a domain down](deleted-cd-keeps-a-domain-down.md)
 - [A `virsh migrate` that ends just as its copy is taken for abandoned kills the guest](finishing-migration-is-killed-as-abandoned.md)
+- [A disk that only the definition has keeps a domain down](disk-of-the-next-boot-keeps-a-domain-down.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that has a snapshot is never restarted on another host](domain-with-a-snapshot-is-never-restarted.md)

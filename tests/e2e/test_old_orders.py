@@ -144,7 +144,8 @@ def test_a_host_leaves_although_its_domain_has_been_given_back_already(lab):
         write(lab, "db", at_home)
         wait_for(lambda: lab.vms()["db"]["host"] == A)
     finally:
-        os.kill(int(trace.read_text().split()[0]), signal.SIGCONT)
+        stop = next(line for line in trace.read_text().splitlines() if "stopped by" in line)
+        os.kill(int(stop.split()[0]), signal.SIGCONT)
     assert leaving.wait(120) == 0
     assert {name: vm["host"] for name, vm in lab.vms().items()} == {"db": A}
 

@@ -58,6 +58,9 @@ Task<bool> DomainReconciler::has_never_left(const guest::LocalGuest& held, const
       (record->owner() != self_.host && record->definition().libvirt().uuid() == uuid)) {
     co_return false;
   }
+  // That record is of this very domain, and a new store does not know its move.
+  if (record->state() == proto::GuestRecord::FOUND && record->definition().libvirt().uuid() == uuid)
+    co_return true;
   proto::ChangeGuest question = ledger::abort_request(held.name(), MoveId{guests_.last_move(held)});
   question.mutable_abort()->set_first_instance(note->first_instance());
   const Record answer = co_await ledger_.ask(std::move(question));

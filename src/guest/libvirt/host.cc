@@ -80,7 +80,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     if (found.saved.persistent()) host.add_for_next_boot(parse_xml(next).first_child(), needs);
     libvirt.mutable_needs()->Add(needs.begin(), needs.end());
     found.disks = written_disks(connection, parse_xml(next).first_child());
-    note_idle_overlays(connection, live.first_child(), found.saved);
+    note_idle_overlays(connection, live.first_child(), parse_xml(next).first_child(), found.saved);
     // A destination checks the XML of both for itself. These needs foretell its answer.
     std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
     accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));

@@ -194,7 +194,8 @@ std::string word_for_scratch_file(const Path& image) {
   return word_for(image, [&](timespec) { return data; });
 }
 
-void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved) {
+void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, pugi::xml_node next,
+                        proto::SavedDomain& saved) {
   constexpr size_t kMaxDomains = 16384;
   constexpr int kMaxListed = 64;
   constexpr size_t kMaxOverlays = 32;
@@ -210,8 +211,9 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::Sa
     if (!word.empty() && saved.idle_overlays_size() < kMaxListed) saved.add_idle_overlays(word);
   };
 
-  for (const Path& image : written_images(connection, live))
-    std::ranges::for_each(words_for_backing_files(image), add);
+  std::set<Path> images = written_images(connection, live);
+  images.merge(written_images(connection, next));
+  for (const Path& image : images) std::ranges::for_each(words_for_backing_files(image), add);
 
   pugi::xml_document status;
   status.load_file(fmt::format("{}/{}.xml", kStateDirectory, live.child_value("name")).c_str());

@@ -27,9 +27,10 @@ void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
 // Lists the images that the search is to pass over: the scratch files of the domain's backup, and
 // the overlays that it has committed since this daemon first saw it, for as long as nobody writes
 // to them. Their headers and times cannot tell them from an overlay in use. `live` is the domain's
-// <domain>. It also lists the backing files that are newer than their disk, as after a snapshot of
-// an idle one. For the work of a Connection's call.
-void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, proto::SavedDomain& saved);
+// <domain>, and `next` its definition's. It also lists the backing files that are newer than their
+// disk, as after a snapshot of an idle one. For the work of a Connection's call.
+void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, pugi::xml_node next,
+                        proto::SavedDomain& saved);
 std::string word_for_scratch_file(const Path& image);                 // as that lists it
 std::vector<std::string> words_for_backing_files(const Path& image);  // likewise
 

@@ -196,6 +196,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rebuild crawls behind a drain, and is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
+- [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
 - [After one failed sync, a move never commits](one-failed-sync-and-the-move-never-commits.md)
 - [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)

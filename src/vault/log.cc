@@ -90,7 +90,10 @@ void Log::put(Extent extent, Frame frame) {
 
 Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
   const Semaphore::Permit permit = co_await vacating_.acquire();
-  if (!is_listed_) co_await list_occupied();
+  if (!is_listed_) {
+    disk_->check_not_hung(Disk::kRead);  // a listing has no limit of time
+    co_await list_occupied();
+  }
   while (const std::optional<Extent> occupant = occupant_of(extent)) {
     if (!co_await try_await(read(*occupant))) {
       if (*occupant == extent) put_.insert(extent);

@@ -24,4 +24,23 @@ Six small libvirt domains under software emulation, timed in the same way. Every
 | `dd8a0df` | 6.8, 7.2, 6.9 | 123, 136, 122 | 103, 103, 91 | 237, 166, 173 | 29.0, 28.1, 24.6 |
 
 **This drain takes 12% longer, the median pause is about 30 ms longer, and the worst about 70 ms.** The latch, the holder and the checks of the disks are new in a domain's pause; we did not time them apart.
-The comparison with `virsh migrate` has not been repeated.
+
+## At `bf3e22bf`
+
+These were timed in the same way, on another idle machine of 32 cores. Every audit passed.
+
+| what | commit | drain, s | core, MB | pause p50, ms | worst pause, ms |
+|---|---|---|---|---|---|
+| `standard` | `3253054` | 35.9, 37.3, 36.8 | 7,030, 7,020, 7,020 | 14, 14, 12 | 33, 226, 69 |
+| | `bf3e22bf` | 37.1, 36.6, 36.9 | 7,050, 7,050, 7,060 | 15, 13, 13 | 225, 315, 191 |
+| `demo-libvirt` | `3253054` | 6.25, 6.29, 5.98 | 122, 125, 119 | 77, 67, 67 | 187, 117, 100 |
+| | `bf3e22bf` | 7.06, 6.78, 6.79 | 131, 124, 126 | 97, 101, 88 | 166, 132, 112 |
+| `bench/libvirt/compare --cap 2Gbps`: Gangway | `3253054` | 7.16, 5.50, 5.78 | 468, 455, 478 | 108, 110, 124 | 269, 181, 279 |
+| | `bf3e22bf` | 8.99, 8.80, 7.67 | 485, 484, 475 | 154, 178, 167 | 266, 273, 243 |
+| the same: `virsh migrate` | `3253054` | 6.32, 6.11, 6.32 | 1,106, 1,104, 1,106 | 92, 103, 82 | 298, 228, 268 |
+| | `bf3e22bf` | 6.32, 6.35, 6.19 | 1,105, 1,104, 1,104 | 90, 100, 95 | 322, 291, 237 |
+
+**The drain of 24 small domains takes 52% longer, and is now slower than `virsh migrate`.** Its median pause is 57 ms longer. The uplink stands idle for about a second early in each run;
+which fix causes that is not known. The comparison at 500 Mbps was not repeated.
+
+In one run of `standard`, Gangway reported a longest pause of 722 ms where the lab measured 315 ms. That is not explained.

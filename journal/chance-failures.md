@@ -110,3 +110,8 @@ Both scripts that rename a rack now wait until no old name is live. Gangway itse
 ## A word in a lab's path
 
 A test replaced "raw" by "qcow2" in a disk's XML, and its lab's random folder was `gangway-test-ffzraw5l`. The folders' names now use only characters that spell no such word.
+
+## Replicas that were counted late
+
+`Faults.ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing` counted an image's replicas a second after its commit. A host had just found the damage that the test does to another image,
+and had withdrawn this replica until it had checked it again. The small cluster now counts and reads the replicas that the commit named.

@@ -208,6 +208,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## The store is erased or stays down (`store`)
 
 - **Open:** [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
+- **Open:** [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A control daemon behind a slow link never loads the store](slow-link-never-loads-the-store.md)

@@ -90,6 +90,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [kvm-lab.md](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed |
 | [real-size.md](real-size.md) | The lab's new keys, and every run of the real size on separate machines |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | The benchmarks before and after the fixes for correctness |
+| [long-campaigns.md](long-campaigns.md) | The simulator, the sanitizers, chaos and the other long runs after those fixes |
 | [first-figures.md](first-figures.md) | The benchmarks of the first design |
 | [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |

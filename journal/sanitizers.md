@@ -9,7 +9,7 @@ Both builds of `tools/sanitize` ran on a machine that was very busy.
 | 3c4b27ab | end-to-end tests of held copies, the latch, leftovers and events | 36 | 37 |
 
 The last row was stopped by the clock, a few tests early. Seven tests were skipped, those of KVM among them. One exploration of the handover did not end within 400 s under AddressSanitizer.
-No later commit has run under a sanitizer.
+[The long campaigns](long-campaigns.md) have a later run.
 
 AddressSanitizer reported nothing. The others did:
 

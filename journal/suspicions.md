@@ -86,3 +86,4 @@ These come from reading, by independent testers and by developers. None has been
 - If a source dies while it moves a suspended domain, the outage may be reported as the move's pause.
 - A list of links that an earlier move has left in `/run/libvirt/gangway` may remove a later move's link.
 - A domain on a pool's volume could neither move nor be restarted after an external snapshot, unless `disk/backingStore[volume]` was allowed. That was seen once.
+- A host withdraws a whole replica for a moment if it finds damage in another log while it checks that one. That was seen in a test. It may cause a needless copy, and loses nothing.

@@ -185,6 +185,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
+- **Partly fixed:** [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
 - [A field that a host does not know garbles its list of assignments](unknown-field-garbles-a-kept-reply.md)
@@ -196,7 +197,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rebuild crawls behind a drain, and is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
-- [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
 - [After one failed sync, a move never commits](one-failed-sync-and-the-move-never-commits.md)
 - [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)
@@ -325,6 +325,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
+- [A host that was cut off takes up a domain that has long left it, and ends its record](late-take-up-ends-a-lost-domains-record.md)
 - [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)

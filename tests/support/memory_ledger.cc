@@ -42,6 +42,7 @@ void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect)
   if (effect.guest) guests[guest] = *effect.guest;
   if (effect.remove) guests.erase(guest);
   if (effect.move) GANGWAY_CHECK(moves.emplace(effect.move->id(), *effect.move).second);
+  if (effect.move && effect.guest) images_at_end[effect.move->id()] = effect.guest->image();
 }
 
 proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const Identity& caller) {

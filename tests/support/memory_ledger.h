@@ -19,6 +19,7 @@ class MemoryLedger {
 
   std::map<std::string, proto::GuestRecord> guests;
   std::map<uint64_t, proto::MoveRecord> moves;
+  std::map<uint64_t, proto::Image> images_at_end;  // by move: its guest's, as it ended
   std::map<std::string, proto::HostRecord> hosts;
   std::map<std::string, proto::Leader> leaders;     // by rack
   std::map<std::string, int64_t> takeover_notices;  // likewise; 0 if none stands

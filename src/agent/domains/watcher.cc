@@ -279,6 +279,12 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   const ledger::Self& self = ledger_.self();
   const bool is_owner = record && record->owner() == self.host;
   const bool is_down = record && ledger::is_down(*record);
+  // The record may have been long in coming. If the domain has left meanwhile, and has been lost
+  // elsewhere, this host would take that record and then remove it.
+  if (is_down) {
+    const auto look_again = [&](DomainHost& host) { return host.describe(uuid).has_value(); };
+    if (!co_await libvirt_.run(look_again)) co_return true;
+  }
   if (!is_owner || is_down || record->boot_id() != self.boot_id) {
     // If this fails, so will the note. The domain is listed even then.
     if (found.saved.autostart() && found.definition.libvirt().manager().empty())

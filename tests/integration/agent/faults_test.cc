@@ -255,6 +255,7 @@ TEST_F(Faults, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) {
   cluster_.gang = gang;
   EXPECT_EQ(bring("b3").crossed(), kPages);
   EXPECT_EQ(cluster_.resends('b'), kPages);
+  run_until([&] { return cluster_.ledger.guests["guest-1"].image().hosts_size() == 2; });
 }
 
 TEST_F(Faults, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {

@@ -361,6 +361,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A guest stays paused or throttled (`paused`)
 
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
+- [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
 - [A guest stays throttled while its destination cannot reach the store](throttle-stays-while-the-pause-cannot-be-prepared.md)
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)

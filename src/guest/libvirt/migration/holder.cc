@@ -23,7 +23,11 @@ File open_for_writing(const std::string& uuid) {
   return File(::open(fifo_of(uuid).c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
-bool tell_to_end(const File& fifo) { return fifo && ::write(fifo.descriptor(), "\n", 1) == 1; }
+// bash drops a line that it has read after its time was up. Any of the next ones will do.
+bool tell_to_end(const File& fifo) {
+  const std::string lines(64, '\n');
+  return fifo && ::write(fifo.descriptor(), lines.data(), lines.size()) > 0;
+}
 
 // The shell has both ends of the FIFO, so it reads no end of file when this daemon dies.
 pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {

@@ -3,6 +3,17 @@ Cause: store. State: open.
 
 **Found by.** An independent tester of the operator's tools.
 **How it showed.** A control host was revoked as the documents said. Its etcd went on receiving every record, the vaults' keys too, and its writes were committed.
-**What caused it.** etcd applies the revocation list only to connections that it accepts. The other members went on calling the revoked one.
-**What was tried.** The supervisors removed a member whose peer port showed a revoked certificate (0d703351). That worked within 3 s, but [could stop the store for good](revocation-and-a-loss-stop-the-store.md), and was undone. A host that had been taken over could also hide its certificate from them. Another try must first make recovery go by the voters in the best log.
-**The test.** `tests/defects/store/revoked_control_host_stays_in_the_store.py`
+**What caused it.** etcd applies the revocation list only to connections that it accepts. The other members went on calling the revoked one. Control daemons do not close the connections that they have to its etcd either.
+**What was tried.** The supervisors removed a member whose peer port showed a revoked certificate (0d703351). That worked within 3 s, but [could stop the store for good](revocation-and-a-loss-stop-the-store.md), and was undone. A host that had been taken over could also hide its certificate from them.
+**The second try** left the voters as they were. The supervisors changed that member's peer URL to one that leads nowhere, and changed it back once its supervisor showed a good certificate.
+To the majority and to recovery it was then a member that is down, and the script that had caught the first try passed. It was not kept, for two reasons:
+
+- **It could stop the store for good too.** Giving the address back is a write, which needs a majority. A member without its address can still call the others, and catch up from their logs.
+  But etcd cuts its log every 20,000 entries, and must call a member to send it a snapshot. So if one more member was then lost, the revoked one could not catch up without its address, nor get that without its own vote.
+  With a new certificate and `--abandon`, the store was still down after 150 s, in both of two runs. Without the revocation it came back.
+- **It does not bind a host that has been taken over.** The change goes through the log in which that host still votes and writes, and ends no open connection. The host can write its address back, or hide its certificate from the supervisors.
+  The revoked member was cut off in only two of four runs. In the other two it was etcd's leader.
+
+**What might work.** Each member must refuse by itself, with no write to the store, to call one that has not shown a good certificate. etcd 3.4 has no option for that.
+It takes a relay for all traffic between members, or a filter on etcd's connections. Either would make every member depend on its supervisor in a new way, and neither was built.
+**The test.** `tests/defects/store/revoked_control_host_stays_in_the_store.py`. `revoked_member_that_is_behind_never_returns.py`, beside it, shows what stopped the store in the second try.

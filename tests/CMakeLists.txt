@@ -14,6 +14,7 @@ string(JOIN : long_tests
        DrainTest.OverrunsWhileHostsComeAndGo*
        DrainTest.RetriesElsewhere*
        Etcd.ALoad*
+       Logs.StoreNoFrameIfTheDiskBeginsToHang*
        MissingAnswersTest.QuestionsAboutLostDomains*
        Handover.EveryInterleavingOfADomainsTwoMovesAndACrash
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes

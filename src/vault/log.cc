@@ -19,6 +19,8 @@ constexpr size_t kMaxFramesInWrite = 256;
 // therefore cut into segments, and several are searched at once (journal/vault-care.md).
 constexpr uint64_t kListingSegment = 64 * kMiB;
 constexpr size_t kSegmentsAtOnce = 16;
+// A segment can take minutes on a sound disk, and one call that long would count as a hang.
+constexpr Duration kListingStep = 100ms;
 constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
@@ -90,10 +92,7 @@ void Log::put(Extent extent, Frame frame) {
 
 Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
   const Semaphore::Permit permit = co_await vacating_.acquire();
-  if (!is_listed_) {
-    disk_->check_not_hung(Disk::kRead);  // a listing has no limit of time
-    co_await list_occupied();
-  }
+  if (!is_listed_) co_await list_occupied();
   while (const std::optional<Extent> occupant = occupant_of(extent)) {
     if (!co_await try_await(read(*occupant))) {
       if (*occupant == extent) put_.insert(extent);
@@ -106,8 +105,11 @@ Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
 }
 
 Task<> Log::list_occupied() {
+  const auto list_alone = [self = shared_from_this()] {
+    return self->list([self](Extent at, const Frame::Label&) { self->occupied_.insert(at); });
+  };
   try {
-    co_await list([&](Extent extent, const Frame::Label&) { occupied_.insert(extent); });
+    co_await disk_->unless_hung(Disk::kRead, list_alone);
   } catch (const Error& error) {
     disk_->note_error(error);
     if (error.kind() != Error::kCorrupt) throw;  // a new log has no file
@@ -332,11 +334,13 @@ Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   const size_t segments = (file->size() + kListingSegment - 1) / kListingSegment;
   Semaphore visiting;
   co_await for_each_index(segments, kSegmentsAtOnce, [&](size_t i) -> Task<> {
-    const auto found = co_await disk_threads().run(
-        [&] { return file->find_frames(key, i * kListingSegment, (i + 1) * kListingSegment); });
+    LogFile::Search search{.offset = off_t(i * kListingSegment),
+                           .end = off_t((i + 1) * kListingSegment)};
+    const auto step = [&] { file->find_frames(key, search, now() + kListingStep); };
+    while (!search.is_over()) co_await disk_->run(Disk::kRead, step);
     // One segment for each turn of the loop, which has moves to serve too.
     const Semaphore::Permit turn = co_await visiting.acquire();
-    for (const auto& [extent, label] : found) visit(extent, label);
+    for (const auto& [extent, label] : search.found) visit(extent, label);
     co_await sleep(1ms);
   });
 }

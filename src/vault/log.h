@@ -66,7 +66,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<Frame> read(Extent extent);
   Task<Frame::Contents> unpack(Extent extent, Priority priority);
   Task<Buffer> read_unchecked(Extent extent);
-  // Searches the whole file, and shows each frame to `visit`, in no certain order.
+  // Searches the whole file, and shows each frame to `visit`, in no certain order. It outwaits a
+  // disk that hangs, so a caller that cannot wait needs Disk::unless_hung().
   Task<> list(std::function<void(Extent, const Frame::Label&)> visit);
 
   // Notices if the file has been removed or replaced, as each sync does. Disk::losses then grows.

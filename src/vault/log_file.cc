@@ -46,28 +46,24 @@ Buffer LogFile::read(Extent extent) const {
 }
 
 // No other block can pass for a frame's first, since a label is authenticated.
-LogFile::Frames LogFile::find_frames(const LogKey& key, off_t begin, off_t end) const {
-  Frames found;
+void LogFile::find_frames(const LogKey& key, Search& search, Time until) const {
   const Buffer block(kBlockSize);
-  int unreadable = 0;
-  for (off_t offset = begin; offset < end;) {
+  do {
     size_t size = 0;
     try {
-      size = file_.read_at(offset, block.span());
+      size = file_.read_at(search.offset, block.span());
     } catch (const Error&) {
-      if (++unreadable > kMaxUnreadableBlocks) throw;
+      if (++search.unreadable > kMaxUnreadableBlocks) throw;
     }
     if (auto label = Frame::read_label(key, block.span().first(size))) {
-      const Extent extent = Extent::at(offset, label->size);
-      found.emplace_back(extent, std::move(*label));
-      offset = extent.end();
+      const Extent extent = Extent::at(search.offset, label->size);
+      search.found.emplace_back(extent, std::move(*label));
+      search.offset = extent.end();
     } else {
-      offset = lseek(file_.descriptor(), offset + kBlockSize, SEEK_DATA);
-      if (offset < 0) break;
-      offset -= offset % kBlockSize;
+      const off_t data = lseek(file_.descriptor(), search.offset + kBlockSize, SEEK_DATA);
+      search.offset = data < 0 ? search.end : data - data % kBlockSize;
     }
-  }
-  return found;
+  } while (!search.is_over() && now() < until);
 }
 
 void LogFile::write(std::span<const Piece> pieces) {

@@ -30,7 +30,15 @@ class LogFile {
   uint64_t size() const { return file_.size(); }
 
   Buffer read(Extent extent) const;
-  Frames find_frames(const LogKey& key, off_t begin, off_t end) const;  // that begin in that range
+  struct Search {  // for the frames that begin in a range
+    off_t offset;
+    off_t end;
+    int unreadable = 0;
+    Frames found;
+    bool is_over() const { return offset >= end; }
+  };
+  // Takes the search further by one read, and by more while that time has not come.
+  void find_frames(const LogKey& key, Search& search, Time until) const;
 
   void write(std::span<const Piece> pieces);  // in the order of their extents
   void sync();

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "support/frames.h"
@@ -99,6 +100,58 @@ TEST_F(Logs, AreListedOnceThoughFramesLieAcrossTheSegmentsThatAreSearchedAtOnce)
   std::multiset<Extent> found;
   result_of(log_->list([&](Extent at, auto&) { found.insert(at); }));
   EXPECT_EQ(found, expected);
+}
+
+// A disk's call does not end while all of the disk's threads are held.
+TEST_F(Logs, StoreNoFrameIfTheDiskBeginsToHangInAListing) {
+  put(0);
+  restart();
+  expect_frame(0);  // the file is open now, so the listing is the disk's next call
+  auto& hangs = forever<std::atomic<bool>>(true);
+  auto& held = forever<std::atomic<size_t>>(0);
+  for (size_t i = 0; i < disk_threads().max_threads(); ++i) {
+    spawn("hanging", disk_threads().run([&] {
+      ++held;
+      hangs.wait(true);
+    }));
+  }
+  run_until([&] { return held == disk_threads().max_threads(); });
+  const auto store = [log = log_](size_t number) {
+    return log->put_if_vacant(extent(number), frame_of(key_of(kLog), 1 + 100 * number, kPages));
+  };
+  auto& failure = forever<std::optional<Error>>();
+  spawn("restoring", [&failure, store]() -> Task<> { failure = co_await try_await(store(1)); });
+  EXPECT_NO_THROW(run_until([&] { return failure.has_value(); }));
+  hangs = false;
+  hangs.notify_all();
+  ASSERT_TRUE(failure);
+  EXPECT_THAT(failure->what(), testing::HasSubstr("does not finish a read"));
+
+  // What was given up has not been taken for a listing, so no frame can be overwritten.
+  const auto overlap = [&]() -> Task<bool> {
+    const Extent across = Extent::at(kBlockSize, kSize);
+    for (bool is_put = false;; co_await sleep(10ms)) {
+      const Frame frame = frame_of(key_of(kLog), 7, kPages);
+      if (!co_await try_await(log_->put_if_vacant(across, frame), is_put)) co_return is_put;
+    }
+  };
+  EXPECT_FALSE(result_of(overlap()));
+  EXPECT_TRUE(result_of(store(1)));
+  result_of(log_->sync());
+  expect_frame(0);
+  expect_frame(1);
+}
+
+TEST_F(Logs, AreSearchedInShortSteps) {
+  for (const size_t number : {0, 1, 5}) put(number);
+  restart();
+  const LogFile file(path_, LogFile::Mode::kExisting);
+  LogFile::Search search{.offset = 0, .end = 64 * kMiB};
+  file.find_frames(key_of(kLog), search, now());
+  EXPECT_EQ(search.found.size(), 1);
+  while (!search.is_over()) file.find_frames(key_of(kLog), search, now());
+  ASSERT_EQ(search.found.size(), 3);
+  EXPECT_EQ(search.found[2].first, extent(5));
 }
 
 TEST_F(Logs, DoNotTakeAPageForAFrame) {

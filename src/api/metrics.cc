@@ -1,5 +1,6 @@
 #include "api/metrics.h"
 
+#include "control/drain/report.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
 
@@ -113,6 +114,21 @@ void add_cluster(Metrics& metrics, const Status& status) {
               status.images().off_rack());
 }
 
+void add_pauses(Metrics& metrics, const Drain& drain) {
+  const auto add = [&](const std::string& name, const char* help, double value) {
+    metrics.add("gangway_drain_" + name, help, value, {{"drain", drain.id()}});
+  };
+  add("pause_p99_seconds", "The 99th percentile of the drain's pauses.",
+      drain.pause().p99_ms() / 1e3);
+  add("pause_max_seconds", "The drain's longest pause.", drain.pause().max_ms() / 1e3);
+  add("pause_limit_seconds", "The longest pause allowed, unless a group has its own limit.",
+      drain.max_pause_us() / 1e6);
+  add("pauses_over_limit_total", "Pauses that were longer than their own limit.",
+      drain.moves().pauses_over_limit());
+  add("slowdown_ratio", "The largest share of five seconds for which a guest was throttled.",
+      drain.worst_slowdown());
+}
+
 void add_drain(Metrics& metrics, const Drain& drain) {
   const auto add = [&](const std::string& name, const char* help, double value, Labels more = {}) {
     more["drain"] = drain.id();
@@ -132,15 +148,7 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   add("resent_pages_total", "Pages that crossed into a rack again.", drain.resent());
   add("elapsed_seconds", "How long the drain has taken.", drain.elapsed_seconds());
   add("remaining_seconds", "The drain's estimated remaining time.", drain.seconds_left());
-  add("pause_p99_seconds", "The 99th percentile of the drain's pauses.",
-      drain.pause().p99_ms() / 1e3);
-  add("pause_max_seconds", "The drain's longest pause.", drain.pause().max_ms() / 1e3);
-  add("pause_limit_seconds", "The longest pause allowed, unless a group has its own limit.",
-      drain.max_pause_us() / 1e6);
-  add("pauses_over_limit_total", "Pauses that were longer than their own limit.",
-      moves.pauses_over_limit());
-  add("slowdown_ratio", "The largest share of five seconds for which a guest was throttled.",
-      drain.worst_slowdown());
+  add_pauses(metrics, drain);
   for (const SlowHost& host : drain.slow_hosts()) {
     add("slow_host_info", "A host that has been slow in the drain.", 1,
         {{"host", host.name()}, {"cause", host.slow()}});
@@ -158,8 +166,8 @@ void add_drain(Metrics& metrics, const Drain& drain) {
 }
 
 // The open drains, the latest, and those that ended after it began, so that their last values are
-// scraped too.
-void add_drains(Metrics& metrics, const DrainList& list) {
+// scraped too. Of an older drain, only the pauses, if a source may have told of one since.
+void add_drains(Metrics& metrics, const DrainList& list, const control::Records& records) {
   for (const Drain& drain : list.drains()) {
     const Drain& latest = *list.drains().rbegin();
     const bool overlaps =
@@ -167,6 +175,8 @@ void add_drains(Metrics& metrics, const DrainList& list) {
         drain.started_unix_ms() + 1e3 * drain.elapsed_seconds() > latest.started_unix_ms();
     if (drain.state() != proto::DrainRecord::FINISHED || &drain == &latest || overlaps) {
       add_drain(metrics, drain);
+    } else if (control::has_news_since_start_of(records, drain.id(), latest.id())) {
+      add_pauses(metrics, drain);
     }
   }
 }
@@ -182,7 +192,7 @@ Task<Response> scrape(net::Credentials& credentials, control::Coordinator* coord
     metrics.add("gangway_coordinator", "Whether this host is the coordinator.", leads);
     if (leads) {
       add_cluster(metrics, status);
-      add_drains(metrics, control::DrainApi(*coordinator).list_drains());
+      add_drains(metrics, control::DrainApi(*coordinator).list_drains(), coordinator->records());
     }
   }
   co_return Response{"text/plain; version=0.0.4", metrics.text()};

@@ -406,6 +406,7 @@ DOCTORINGS = {
     "outcome flips": (4, lambda r: change(r.calls[7].reply["moves"][0], outcome="ABORTED")),
     "move forgotten": (4, lambda r: r.calls[7].reply["moves"].clear()),
     "wrong totals": (4, lambda r: tell(r, moves=dict(committed=2, aborted=0, moving=0))),
+    "a listed pause is not in the totals": (4, lambda r: tell_of_move(r, known_pause_us=7_800_000)),
     "no pause": (5, lambda r: r.guests[GUEST].pop(1)),
     "source resumes too": (5, lambda r: add_line(r, 16, "resume", "r1-h1", 100, 50, "moved")),
     "source writes silently": (5, lambda r: r.writers.append([GUEST, 46, 100])),

@@ -52,9 +52,37 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
   return savings;
 }
 
+// Adds what the moves did to their guests. A source may tell of that after the drain has ended, so
+// this is worked out for each answer. The largest figures stand even if a record becomes
+// unreadable.
+void add_pauses(const Records& records, api::Drain& progress) {
+  std::vector<uint64_t> pauses;
+  uint32_t over_limit = 0, cancelled = 0, broken_promises = 0;
+  for (const auto& name : records.moves_of(progress.id())) {
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    const proto::MoveStats& stats = move.stats();
+    const size_t earlier = pauses.size();
+    if (pause_us_of(move) > 0) pauses.push_back(pause_us_of(move));
+    pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
+                  stats.cancelled_pause_us().end());
+    const uint64_t limit =
+        stats.max_pause_us() > 0 ? stats.max_pause_us() : progress.max_pause_us();
+    over_limit += std::count_if(pauses.begin() + earlier, pauses.end(),
+                                [&](uint64_t us) { return us > limit; });
+    cancelled += stats.cancelled_pause_us_size();
+    broken_promises += stats.pause().pages_wrongly_unread() > 0;
+    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.slowdown()));
+  }
+  auto& totals = *progress.mutable_moves();
+  totals.set_pauses_over_limit(std::max(totals.pauses_over_limit(), over_limit));
+  totals.set_pauses_cancelled(std::max(totals.pauses_cancelled(), cancelled));
+  totals.set_broken_promises(std::max(totals.broken_promises(), broken_promises));
+  const api::Pauses summary = summarise_pauses(std::move(pauses));
+  if (summary.max_ms() >= progress.pause().max_ms()) *progress.mutable_pause() = summary;
+}
+
 void add_moves(const Records& records, api::Drain& progress) {
   auto& totals = *progress.mutable_moves();
-  std::vector<uint64_t> pauses;
   uint64_t memory = 0;
   proto::PageCounts committed;
   totals.set_unreadable(records.unreadable_moves_of(progress.id()));
@@ -63,19 +91,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     const proto::MoveStats& stats = move.stats();
     totals.set_without_stats(totals.without_stats() + !move.has_stats());
     add(*progress.mutable_pages(), stats.pages());
-    const size_t earlier = pauses.size();
-    if (pause_us_of(move) > 0) pauses.push_back(pause_us_of(move));
-    pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
-                  stats.cancelled_pause_us().end());
-    const uint64_t limit =
-        stats.max_pause_us() > 0 ? stats.max_pause_us() : progress.max_pause_us();
-    totals.set_pauses_over_limit(totals.pauses_over_limit() +
-                                 std::count_if(pauses.begin() + earlier, pauses.end(),
-                                               [&](uint64_t us) { return us > limit; }));
-    totals.set_pauses_cancelled(totals.pauses_cancelled() + stats.cancelled_pause_us_size());
-    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.slowdown()));
     const proto::PauseStats& pause = stats.pause();
-    totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
     if (move.outcome() == proto::MoveRecord::REDIRECTED) {
       totals.set_redirected(totals.redirected() + 1);
       continue;
@@ -94,7 +110,6 @@ void add_moves(const Records& records, api::Drain& progress) {
       memory += guest->definition().memory_bytes();
     }
   }
-  *progress.mutable_pause() = summarise_pauses(std::move(pauses));
   *progress.mutable_savings() = savings_of(committed, memory, progress.pages().wire_bytes());
 }
 
@@ -134,6 +149,7 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_started_unix_ms(drain.started_unix_ms());
   progress.set_elapsed_seconds(std::max<int64_t>(0, unix_ms() - drain.started_unix_ms()) / 1e3);
   add_moves(records, progress);
+  add_pauses(records, progress);
   const auto restarts = restarts_in(records, progress.id());
   const auto restored = std::ranges::count(restarts, kRestored, &proto::EventRecord::kind);
   progress.mutable_moves()->set_restored(restored);
@@ -147,6 +163,7 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   if (!progress.ParseFromString(drain.summary())) {
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
+  add_pauses(cluster.records, progress);
   const auto inactive = cluster.libvirt.inactive_domains(
       drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
   progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());
@@ -159,6 +176,14 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   progress.set_safe_to_switch_off(reason.empty());
   progress.set_not_safe_because(std::move(reason));
   return progress;
+}
+
+bool has_news_since_start_of(const Records& records, const std::string& drain,
+                             const std::string& later) {
+  const proto::DrainRecord* record = records.ledger.drains.find(later);
+  return record != nullptr && std::ranges::any_of(records.moves_of(drain), [&](const auto& name) {
+           return records.ledger.moves.revision(name) > record->started_after();
+         });
 }
 
 api::Report make_report(const Records& records, api::Drain progress) {

@@ -9,9 +9,14 @@ namespace gangway::control {
 // moves.
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
-// The progress that was stored when it finished, and whether its places are still safe.
+// The progress that was stored when it finished, with the pauses that have been told since, and
+// whether its places are still safe.
 api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain,
                           const SafetyEvidence& evidence);
+
+// Whether a record of one of the drain's moves has changed since the `later` drain began.
+bool has_news_since_start_of(const Records& records, const std::string& drain,
+                             const std::string& later);
 
 api::Report make_report(const Records& records, api::Drain progress);
 

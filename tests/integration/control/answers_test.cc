@@ -1,6 +1,7 @@
 // Requests that once succeeded without doing what they said, or that went by a damaged record.
 #include <gmock/gmock.h>
 
+#include "control/drain/report.h"
 #include "control/reconciler.h"
 #include "fixture.h"
 
@@ -101,6 +102,39 @@ TEST_F(AnswersTest, AReportHasThePauseOfAMoveWhoseSourceToldNothing) {
     EXPECT_GE(done.pause().max_ms(), 570);
     EXPECT_GE(done.moves().pauses_over_limit(), 1);
     EXPECT_GE(done.moves().without_stats(), 1);
+  });
+}
+
+TEST_F(AnswersTest, TheTotalsHaveAPauseThatIsToldAfterTheDrainHasEnded) {
+  test([&]() -> Task<> {
+    const api::Drain done = co_await finish(co_await start(request("r1-h01")));
+    MoveRecord move;
+    move.set_id(7);
+    move.set_gang(done.id());
+    move.set_source("r1-h01");
+    move.set_outcome(MoveRecord::ABORTED);
+    const std::string key = control_->ledger.moves.key(ledger::move_name(7));
+    co_await store_.put(key, move.SerializeAsString());
+    co_await coordinator().catch_up();
+    const api::Drain later = co_await finish(co_await start(request("r1-h02")));
+    const auto records = [&]() -> const Records& { return coordinator().records(); };
+    const auto totals = [&] { return drain_api().list_drains().drains(0); };
+    const api::Drain before = totals();
+
+    move.set_outlasting_pause_us(7'800'000'000);
+    co_await store_.put(key, move.SerializeAsString());
+    co_await coordinator().catch_up();
+    const api::Drain after = (co_await drain_api().confirmed_report(done.id())).drain();
+    EXPECT_EQ(after.pause().max_ms(), 7'800'000);
+    EXPECT_EQ(after.moves().pauses_over_limit(), before.moves().pauses_over_limit() + 1);
+    EXPECT_EQ(totals().pause().max_ms(), after.pause().max_ms());
+    EXPECT_EQ(after.moves().committed(), done.moves().committed());
+    EXPECT_TRUE(has_news_since_start_of(records(), done.id(), later.id()));
+
+    // A record that is damaged takes no pause out of the totals that were stored.
+    const Names moves = records().moves_of(done.id());
+    for (const std::string& name : moves) co_await damage(control_->ledger.moves.key(name));
+    EXPECT_GE(totals().pause().max_ms(), done.pause().max_ms());
   });
 }
 

@@ -41,11 +41,16 @@ def outcomes_stand(s):
                 if drain["moves"][kind] != sum(e["kind"] == kind for e in call.reply["restarts"]):
                     yield "E11", call.end, f"{drain['id']} counts {drain['moves'][kind]} {kind}, and lists another number"
     for drain, sightings in s.sightings.items():
-        fixed = lambda d: {
-            k: v
-            for k, v in d.items()
-            if k not in ("safe_to_switch_off", "not_safe_because", "inactive_domains")
-        }
+        # A pause may be told late. totals_agree_with_the_list() holds these figures to the list.
+        late = (
+            "pause",
+            "worst_slowdown",
+            "pauses_over_limit",
+            "pauses_cancelled",
+            "broken_promises",
+        )
+        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains", "moves", *late)
+        fixed = lambda d: {k: v for k, v in (d | d["moves"]).items() if k not in free}
         ended = [(c, fixed(d)) for c, d in sightings if d["state"] == "FINISHED"]
         for call, later in ended[1:]:
             if changed := [key for key in later if later[key] != ended[0][1][key]]:

@@ -31,8 +31,9 @@ bool LibvirtHosts::may_run_domains(const std::string& host) const {
 
 Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
                                                           proto::AskLibvirt question) {
-  const Duration timeout =
+  Duration timeout =
       question.needs().empty() && !question.list_unmovable() ? kListTimeout : kNeedsTimeout;
+  if (question.timeout_ms() > 0) timeout = question.timeout_ms() * 1ms;
   question.set_timeout_ms(timeout / 1ms);
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const std::string& host : hosts) {
@@ -108,6 +109,29 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
     ++rounds_;
     term_.wake();
   }
+}
+
+Task<std::optional<std::vector<std::string>>> LibvirtHosts::ask_host(std::string host,
+                                                                     std::vector<std::string> needs,
+                                                                     Duration timeout) {
+  proto::AskLibvirt question;
+  question.mutable_needs()->Add(needs.begin(), needs.end());
+  question.set_timeout_ms(timeout / 1ms);
+  const Names hosts{host};
+  const auto answers = co_await ask(hosts, question);
+  if (answers.empty() || !answers[0].error().empty()) co_return std::nullopt;
+  std::vector<std::string> texts(needs.size());
+  for (const auto& [need, text] : answers[0].lacks()) {
+    if (need < texts.size()) texts[need] = excerpt(text);
+  }
+  co_return texts;
+}
+
+void LibvirtHosts::rule_out(const std::string& guest, const std::string& host, std::string reason) {
+  const auto known = known_.find(guest);
+  if (known == known_.end()) return;
+  known->second.lacking_to_move.push_back(
+      std::make_shared<Lacking>(Lacking{{host, std::move(reason)}}));
 }
 
 void LibvirtHosts::want(const std::string& guest, Time since) {

@@ -21,6 +21,13 @@ class LibvirtHosts {
   bool is_asking() const { return is_asking_; }
   uint64_t rounds() const { return rounds_; }  // grows whenever answers have come in
 
+  // One host's answer to each of these needs, which is not kept. Nothing if it does not answer.
+  Task<std::optional<std::vector<std::string>>> ask_host(std::string host,
+                                                         std::vector<std::string> needs,
+                                                         Duration timeout);
+  // No move is planned to that host, until the hosts are next asked about the guest.
+  void rule_out(const std::string& guest, const std::string& host, std::string reason);
+
   struct Verdict {
     enum Answer { kCan, kCannot, kUnknown };
     Answer answer = kCan;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/controllers/uncommitted_moves.h"
+#include "control/drain/copy_comparison.h"
 #include "control/drain/safety.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
@@ -12,6 +13,10 @@ namespace {
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
 constexpr size_t kMaxObstacles = 20;
+// Both count from the dry run's start. `gangway` waits 30 s for a plan.
+constexpr Duration kWaitForReadings = 10s;
+constexpr Duration kWaitForAnswers = 22s;
+constexpr Duration kAskAgain = 250ms;
 
 // As in ImageReplicas, once the drain has cordoned its hosts.
 bool could_keep_replica(const ClusterView& cluster, const proto::DrainRecord& drain,
@@ -133,10 +138,34 @@ std::string why_it_stays_down(const proto::GuestRecord& guest) {
   return hosts.empty() ? "" : listed(hosts) + " could not start it; see `gangway events`";
 }
 
+// A plan whose destinations have the same base images as its sources. What is still unknown when
+// the time is up becomes an obstacle.
+Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, PlanRequest request,
+                                 Time began) {
+  Plan plan = co_await make_plan(cluster, survey, request);
+  for (;;) {
+    const CopyComparison copies = co_await compare_copies(cluster, plan, began + kWaitForAnswers);
+    if (copies.undecided.empty() || now() > began + kWaitForReadings || cluster.term.over()) {
+      for (const auto& [guest, reason] : copies.undecided)
+        plan.totals.add_obstacles(fmt::format("{}: {}", guest, reason));
+      co_return plan;
+    }
+    if (!copies.has_ruled_out) {
+      co_await sleep(kAskAgain);
+      continue;
+    }
+    std::erase_if(request.waiting, [&](const PlanRequest::Waiting& waiting) {
+      return cluster.ledger.guests.find(waiting.guest) == nullptr;
+    });
+    plan = co_await make_plan(cluster, survey, request);
+  }
+}
+
 }  // namespace
 
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
                         double deadline_seconds) {
+  const Time began = now();
   Survey survey(cluster);
   TaskGroup questions;
   questions.start(survey.take(drain, cluster.records.guests_in(drain)));
@@ -175,11 +204,14 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       }
     }
   }
-  Plan plan = co_await make_plan(cluster, survey, std::move(request));
+  Plan plan = co_await plan_with_same_copies(cluster, survey, std::move(request), began);
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
-  for (const auto& obstacle : foresee_obstacles(cluster, drain, evidence))
-    plan.totals.add_obstacles(obstacle);
+  Names obstacles = foresee_obstacles(cluster, drain, evidence);
+  for (const std::string& obstacle : plan.totals.obstacles()) {
+    if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
+  }
+  plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

@@ -1,14 +1,20 @@
-"""The dry run passes a domain that every destination refuses, since its base image differs, but
-only outside the sample."""
+"""Every destination's base image differs from a domain's, but only outside the sample. The dry run
+must refuse the domain. Once one host has the right image, it must plan the move to that host."""
 
-# Open: the dry run reads only a sample of an image.
 # Breaks: H5 H9
 
-import json
-
-from common import attempt
-from small import A, run, soon
+from common import attempt, json_in
+from harness import wait_for
+from small import B, B2, A, run
 from test_domain_disks import IMAGES, base_image, local, qcow2
+
+
+def planned_move(lab):
+    """None if the dry run says that it cannot tell yet, as when a host is slow."""
+    plan = json_in(attempt(lab, "drain", "r01", "--dry-run", "--json", "--max-pause", "60s")[1])
+    (move,) = plan["moves"]
+    print(move, plan["obstacles"])
+    return None if plan["obstacles"] or "has not said" in move["refused"] else move
 
 
 def case(lab, fleet):
@@ -18,13 +24,16 @@ def case(lab, fleet):
     fleet.start(A, "based", devices=qcow2(lab, "based", "-b", f"{IMAGES}/base.img", "-F", "raw"))
     fleet.wait_until_listed({"based": A})
 
-    _, plan = attempt(lab, "drain", "r01", "--dry-run", "--json", "--max-pause", "60s")
-    (move,) = json.JSONDecoder().raw_decode(plan)[0]["moves"]
-    if move.get("refused"):
-        return False, move["refused"]
-    lab.start_drain("r01")
-    assert soon(lambda: "has other content" in fleet.log(A), 120)
-    return True, "the dry run passed a domain whose move was refused"
+    move = wait_for(lambda: planned_move(lab), 120)
+    if "with other content" not in move["refused"]:
+        return True, f"the dry run does not name the base image: {move}"
+    for right, wrong in (B, B2), (B2, B):
+        base_image(local(lab, right) / "base.img", "May")
+        base_image(local(lab, wrong) / "base.img", "June")
+        move = wait_for(lambda: planned_move(lab), 120)
+        if move["destination"] != right:
+            return True, f"only {right} has the base image, but the plan is {move}"
+    return False, "the dry run refuses the domain, and then finds the host that has its base image"
 
 
 run(case)

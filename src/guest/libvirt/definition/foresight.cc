@@ -1,11 +1,13 @@
 #include "guest/libvirt/definition/foresight.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <mutex>
 #include <sstream>
 
+#include "guest/libvirt/definition/content.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -15,12 +17,13 @@ constexpr size_t kMaxRecordBytes = 6 * kKiB;  // the ledger takes more, but ever
 constexpr size_t kLeastRoom = 2 * kKiB;
 constexpr size_t kLastRoom = 16 * kKiB;  // well short of what the ledger refuses
 constexpr size_t kBytesBesideNeed = 4;
+constexpr uint64_t kStartBytes = 4 * kMiB;  // of a sample
 constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
 
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its
 // file systems' ids and times. Empty if the file cannot be read.
 std::string sample_of(const Path& path) {
-  constexpr uint64_t kStartBytes = 4 * kMiB, kBlockBytes = 16 * kKiB, kBlocks = 64;
+  constexpr uint64_t kBlockBytes = 16 * kKiB, kBlocks = 64;
   constexpr size_t kMaxKept = 4096;
   static std::mutex mutex;
   static auto& known = *new std::map<std::string, std::string>;
@@ -51,6 +54,33 @@ std::string sample_of(const Path& path) {
   return known[version] = digest;
 }
 
+// The files that this host's domains have named in a need. Its own guests.allow may lack them.
+class Originals {
+ public:
+  static Originals& all() {
+    static auto* originals = new Originals;
+    return *originals;
+  }
+  void add(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    if (paths_.size() < kMaxPaths) paths_.insert(path);
+  }
+  bool has(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    return paths_.contains(path);
+  }
+
+ private:
+  static constexpr size_t kMaxPaths = 65536;
+  std::mutex mutex_;
+  std::set<Path> paths_;
+};
+
+std::string tell_digest(const Path& path) {
+  const std::optional<std::string> digest = poll_digest(path);
+  return digest ? "=" + absl::BytesToHexString(*digest) : "?";
+}
+
 }  // namespace
 
 void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
@@ -70,8 +100,10 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
     const bool is_base = !!found.parent().select_node("parent::backingStore");
     const std::string identity = storage_identity(path).value_or("gone");
     if (!is_base && !is_local_storage(identity)) continue;
-    if (const std::string sample = sample_of(path); !sample.empty())
+    if (const std::string sample = sample_of(path); !sample.empty()) {
       needs.insert(fmt::format("content {}/{} {}", identity, sample, path.string()));
+      Originals::all().add(path);
+    }
   }
   size_t bytes = domain.ByteSizeLong();
   for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;
@@ -102,11 +134,18 @@ std::optional<std::string> foresee(const std::string& need, Neighbours& neighbou
     return why_forbidden("read " + path, allowed).empty();
   };
   if (kind == "medium") return why_no_medium(rest, allowed);
-  if (kind == "content") {
+  if (kind == "original") return Originals::all().has(rest) ? tell_digest(rest) : "";
+  if (kind == "content" || kind == "duplicate") {
     // The file itself will do, even if a block job has written to it since the sample.
     const Path theirs = first;
     if (!may_read(rest) || storage_identity(rest) == theirs.parent_path().string()) return "";
     const std::string own = sample_of(rest);
+    if (kind == "duplicate") {
+      std::error_code ignored;
+      const bool is_in_doubt =
+          own == theirs.filename() && std::filesystem::file_size(rest, ignored) > kStartBytes;
+      return is_in_doubt ? tell_digest(rest) : "";
+    }
     if (own.empty() || own == theirs.filename()) return "";
     return fmt::format("has another base image or medium at {}, with other content", rest);
   }

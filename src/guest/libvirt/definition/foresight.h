@@ -6,6 +6,12 @@
 //   medium PATH          a file of the distribution's firmware may be its disk or its kernel
 //   content SAMPLE PATH  a file that it only reads has the same content, as far as a sample shows
 //
+// The dry run also has all of such a file read (control/drain/copy_comparison.h). It asks with the
+// words of the need `content`, and the answer is "=DIGEST", or "?" while the file is being read:
+//
+//   duplicate SAMPLE PATH  for a destination. No answer if it has no copy, or the sample has told
+//   all original SAMPLE PATH   for the host that has published that need
+//
 // The calls block, and are for the work of a Connection's call.
 #pragma once
 

@@ -148,7 +148,8 @@ std::string Needs::place_of(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
   if (kind == "alone") word(words);
-  if (Set{"storage", "state", "copy", "base", "volume", "content", "alone"}.contains(kind)) {
+  if (Set{"storage", "state", "copy", "base", "volume", "alone"}.contains(kind) ||
+      Set{"content", "original", "duplicate"}.contains(kind)) {
     word(words);
   } else if (!Set{"file", "read", "write", "medium", "listed"}.contains(kind)) {
     return "";

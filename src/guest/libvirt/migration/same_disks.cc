@@ -8,10 +8,10 @@
 #include <map>
 #include <thread>
 
+#include "guest/libvirt/definition/content.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
 #include "guest/libvirt/definition/tpm.h"
-#include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -35,16 +35,6 @@ void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk
   const auto text = [](const OpenDisk& disk) { return disk.facts.SerializeAsString(); };
   if (std::ranges::equal(before, after, {}, text, text)) return;
   throw Error(Error::kConflict, "its disks were changed during its move");
-}
-
-std::string digest_of_content(const File& file) {
-  const Buffer block(4 * kMiB);
-  std::array<page::Digest, 2> chain{};
-  for (uint64_t at = 0, count = 0; (count = file.read_at(at, block.span())) > 0; at += count) {
-    chain[1] = page::sha256(block.span().first(count));
-    chain[0] = page::sha256({reinterpret_cast<const uint8_t*>(chain.data()), sizeof chain});
-  }
-  return std::string(as_text(chain[0].bytes));
 }
 
 struct Reading {

@@ -7,7 +7,7 @@ Cause: answers. State: fixed.
 **The fix.** The dry run asks only the sources and the destinations that it has planned, and only about copies, for digests of the whole files (`copy_comparison.h`). They read in the background. A difference rules that host out, and the plan is made again.
 What is not known 10 s after the dry run's start is an obstacle, which says to repeat it. The readings go on, and are kept for each version of a file.
 A move does not use them: its own may outlive a change of the file's ctime, and that is safe only because they are made for a move.
-**Its cost.** Those hosts read each such file once more than a drain alone would. With large local images the first dry run takes 10 s and exits with 3, and the first `gangway doctor` names a problem. `--deadline` waits as long, and then starts.
+**Its cost.** Those hosts read each such file once more than a drain alone would. With large local images the first dry run takes 10 s and exits with 3, and the first `gangway doctor` names a problem. `--deadline` waits as long, and then starts. An image of 12 GiB took 49 s on a busy machine, and the next dry run 0.2 s.
 For a base image on shared storage, each planned destination is asked one more question.
 A file whose need has [no room in the record](../refusals.md) is still not compared.
 **The test.** `tests/defects/answers/dry_run_misses_what_it_does_not_read.py`

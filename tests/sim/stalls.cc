@@ -54,7 +54,6 @@ class Progress {
  private:
   void observe() {
     std::string records;
-    size_t left = 0;
     bool is_moving = false;  // in one of a guest's first two attempts
     std::map<std::string, int> failures;
     for (const auto& [name, move] : the_store().all<proto::MoveRecord>("moves"))
@@ -63,16 +62,17 @@ class Progress {
     retries_.clear();
     for (const auto& [name, guest] : the_store().all<GuestRecord>("guests")) {
       records += guest.SerializeAsString();
-      left += machine_named(guest.owner()).rack == "r1";
+      size_t left = machine_named(guest.owner()).rack == "r1";
       for (const auto& host : ledger::hosts_named_by(guest))
         left += machine_named(host).rack == "r1";
+      // In a sum, a guest that comes back would hide one that leaves between the same two looks.
+      if (left < std::exchange(left_[name], left)) advanced_at_ = now();
       observe_check(guest);
       if (!guest.has_move()) continue;
       is_moving |= failures[name] < 2;
       if (failures[name] >= 2) retries_.insert(guest.move().id());
     }
     if (std::exchange(records_, records) != records) changed_at_ = now();
-    if (left < std::exchange(left_, left)) advanced_at_ = now();
     if (is_moving || !retries_.empty()) moved_at_ = now();
     if (!is_moving) wasted_ += now() - observed_at_;
     if (advanced_at_ == now() ||
@@ -93,7 +93,7 @@ class Progress {
 
   std::map<uint64_t, Time> checks_;  // when each was first seen to be awaited
   std::string records_;
-  size_t left_ = 0;  // of what needs the drained rack
+  std::map<std::string, size_t> left_;  // for each guest, of what needs the drained rack
   Time observed_at_ = now();
   Time changed_at_ = now();
   Time advanced_at_ = now();

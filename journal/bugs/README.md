@@ -27,6 +27,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
+- [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
 - [A note that cannot be read just now is taken for none](unreadable-note-is-taken-for-none.md)
 - [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
 - [A snapshot of the source's copy keeps it paused for ever](snapshot-keeps-the-sources-copy-paused.md)
@@ -101,6 +102,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A domain is booted from the wrong state (`boot`)
 
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
+- **Partly fixed:** [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
 - **Partly fixed:** [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
@@ -113,13 +115,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
+- [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
 - [A snapshot of a domain that has just arrived is forgotten at its next boot](snapshot-of-an-arrived-domain-is-forgotten.md)
 - [A snapshot of an arrived domain is forgotten if the domain stops before it is defined](snapshot-of-a-stopped-arrival-is-forgotten.md)
 - [A snapshot on top of a reused, idle overlay is missed](snapshot-above-an-idle-overlay-is-missed.md)
-- [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
 - [A snapshot that takes a scratch file's name and inode is passed over](snapshot-in-a-scratch-files-place-is-passed-over.md)
 - [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
 - [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
@@ -156,6 +158,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
 - [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
+- [`image prune` deletes the image of a guest whose process has just died](prune-deletes-the-image-of-a-dead-guest.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
 
@@ -185,7 +188,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
-- **Partly fixed:** [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
 - [A field that a host does not know garbles its list of assignments](unknown-field-garbles-a-kept-reply.md)
@@ -197,6 +199,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rebuild crawls behind a drain, and is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
+- [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
 - [After one failed sync, a move never commits](one-failed-sync-and-the-move-never-commits.md)
 - [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)
@@ -307,6 +310,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
 - **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
@@ -352,6 +356,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
+- [Open web pages delay a guest's restart while a drained rack is off](web-pages-delay-a-restart.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
 - [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
@@ -375,6 +380,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A drain hangs, or a daemon crashes (`stalls`)
 
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
+- [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
@@ -393,8 +399,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
+- [A client that follows the events misses some](follower-misses-events.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
@@ -411,6 +417,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A later answer omits a domain that was defined since the drain](later-answer-omits-a-new-definition.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
+- [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
@@ -424,6 +431,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
 - [The dry run does not ask about all disks of a domain that has many](dry-run-misses-a-disk-among-many.md)
+- [The dry run passes a base image that differs only outside its sample](dry-run-misses-a-difference-outside-the-sample.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
@@ -431,6 +439,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
+- [`--report $FILE --dry-run` really drains if FILE is not set](report-swallows-the-dry-run.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
 - [`certs revoke --superseded` leaves a demoted administrator's certificate valid](superseded-keeps-a-demoted-administrator.md)

@@ -155,6 +155,8 @@ void Agent::route(net::Router& router) {
                                       [this](auto& request, Call&) -> Task<proto::LastWork> {
                                         proto::LastWork work = last_work();
                                         if (request.list_logs()) dedup_.list_logs(work);
+                                        if (request.list_running())
+                                          list_running(guests_, *work.add_running());
                                         co_return work;
                                       });
   router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {

@@ -74,4 +74,10 @@ Task<> report_standstills(rack::Member& member, const LocalGuests& guests,
   }
 }
 
+void list_running(const LocalGuests& guests, proto::LastWork::Running& into) {
+  for (const auto& instance : guests.running()) {
+    if (instance->vmm().is_alive()) into.add_instances(static_cast<uint32_t>(instance->instance()));
+  }
+}
+
 }  // namespace gangway::agent

@@ -11,4 +11,6 @@ namespace gangway::agent {
 Task<> report_standstills(rack::Member& member, const LocalGuests& guests,
                           const GuestReconciler& reconciler, const Domains* domains);
 
+void list_running(const LocalGuests& guests, proto::LastWork::Running& into);
+
 }  // namespace gangway::agent

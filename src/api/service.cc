@@ -202,7 +202,7 @@ void Service::add_health_routes() {
                                           pass_to(cluster_, &ClusterApi::accept_store));
   // Says who did what.
   routes_.add<ListEvents, EventList>(
-      "GET /v1/events", [this](auto in, auto&) { return at_once(cluster_.list_events(in)); });
+      "GET /v1/events", [this](auto in, auto&) { return cluster_.list_settled_events(in); });
 }
 
 }  // namespace gangway::api

@@ -85,6 +85,9 @@ static void refuse_empty_words(const std::vector<std::string_view>& words) {
     const std::string_view option = is_joined ? word.substr(0, word.size() - 1) : before;
     if ((word.empty() || is_joined) && option != "--group" && option != "--tenant")
       throw Error(Error::kInvalid, "the argument after `{}` is empty", option);
+    // Without quotes that variable leaves no word, and a file may have any name, even `--dry-run`.
+    if (before == "--report" && word.starts_with("--"))
+      throw Error(Error::kInvalid, "`--report` needs a file, but is followed by `{}`", word);
     before = word;
   }
 }

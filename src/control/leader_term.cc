@@ -35,6 +35,12 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     record.set_by_host(event->by_host);
     records_.events.put(transaction, event_name(last_event_), 0, record);
   }
+  // The store may commit events in another order than that of their numbers.
+  const auto close = [this, number = event ? last_event_ : 0](void*) {
+    if (open_events_.erase(number) != 0) event_ended_.notify();
+  };
+  const std::unique_ptr<void, decltype(close)> closer(this, close);
+  if (event) open_events_.insert(last_event_);
   bool written = false;
   try {
     written = co_await records_.ledger.write(term_, transaction);
@@ -90,6 +96,15 @@ etcd::Transaction LeaderTerm::raising_of_fence() const {
   etcd::Transaction transaction;
   records_.ledger.elections.renew(transaction, kFence, {});
   return transaction;
+}
+
+Task<uint64_t> LeaderTerm::settle_events(Duration timeout) {
+  const auto settled = [&] {
+    return open_events_.empty() ? last_event_ : *open_events_.begin() - 1;
+  };
+  const uint64_t last = last_event_;
+  co_await event_ended_.until([&] { return settled() >= last; }, now() + timeout);
+  co_return settled();
 }
 
 Task<> LeaderTerm::settle_changes() {

@@ -41,6 +41,8 @@ class LeaderTerm {
   // Returns once every change() that began earlier has taken effect, or never can. A request calls
   // it first. Otherwise it could find nothing to write, and be undone by a write that arrives late.
   Task<> settle_changes();
+  // Waits for the events that are being written. Returns a number up to which none is on its way.
+  Task<uint64_t> settle_events(Duration timeout);
   void announce(Event event);  // on its own, if the store allows
 
   // Starts a task, unless the term is over. It must end soon after that; join() waits for it.
@@ -64,6 +66,8 @@ class LeaderTerm {
   ledger::Election& election_;
   const ledger::Term term_;
   uint64_t last_event_ = 0;
+  std::set<uint64_t> open_events_;
+  CondVar event_ended_;
   uint64_t last_change_ = 0;
   std::set<uint64_t> open_changes_;
   CondVar change_ended_;

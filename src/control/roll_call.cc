@@ -8,25 +8,30 @@ constexpr Duration kTimeout = 3s;
 
 }  // namespace
 
-Task<Names> hosts_that_answer(ClusterView& cluster, Names hosts) {
+bool RollCall::runs(const proto::GuestRecord& guest) const {
+  return value_at(running, guest.owner()).contains(static_cast<uint32_t>(guest.instance()));
+}
+
+Task<RollCall> call_roll(ClusterView& cluster, Names hosts) {
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
-  Names answered;
+  RollCall roll;
   for (int tries = 0; tries < kMaxTries; ++tries) {
     std::map<std::string, proto::AskLastWork> questions;
     for (const std::string& host : hosts) {
-      if (answered.contains(host) || !cluster.racks.live(host)) continue;
+      if (roll.running.contains(host) || !cluster.racks.live(host)) continue;
       proto::AskLastWork& question = questions[cluster.records.rack_of(host)];
       question.add_hosts(host);
-      question.set_name_hosts(true);
+      question.set_list_running(true);
     }
     const auto take = [&](const std::string& rack, const proto::LastWork& reply) {
-      for (const std::string& host : reply.answered()) {
-        if (has(questions[rack].hosts(), host)) answered.insert(host);
+      for (const proto::LastWork::Running& each : reply.running()) {
+        if (has(questions[rack].hosts(), each.host()))
+          roll.running[each.host()] = {each.instances().begin(), each.instances().end()};
       }
     };
     co_await cluster.racks.ask_each<proto::LastWork>("", questions, kTimeout, take);
   }
-  co_return answered;
+  co_return roll;
 }
 
 }  // namespace gangway::control

@@ -4,8 +4,13 @@
 
 namespace gangway::control {
 
-// Returns those of the hosts that answer now. A host that has just failed is still called live for
-// a while, which will not do before an act that cannot be undone. Loop only.
-Task<Names> hosts_that_answer(ClusterView& cluster, Names hosts);
+// What hosts say now that they run. A host or a guest that has just failed is still called live for
+// a while, which will not do before an act that cannot be undone.
+struct RollCall {
+  bool runs(const proto::GuestRecord& guest) const;
+
+  std::map<std::string, std::set<uint32_t>> running;  // for each host that has answered
+};
+Task<RollCall> call_roll(ClusterView& cluster, Names hosts);  // loop only
 
 }  // namespace gangway::control

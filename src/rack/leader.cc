@@ -363,6 +363,7 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   uplink_->charge(Uplink::kIn, wire_size(request));
   proto::AskLastWorkOnHost question;
   question.set_list_logs(request.list_logs());
+  question.set_list_running(request.list_running());
   proto::LastWork latest;
   const auto take = [&](const std::string& host, const proto::LastWork& own) {
     if (own.ByteSizeLong() > kMaxLastWorkBytes) return;
@@ -370,6 +371,8 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
     for (const proto::LastWork::Log& log : own.logs()) {
       if (request.list_logs()) (*latest.add_logs() = log).set_host(host);
     }
+    if (request.list_running() && own.running_size() == 1)
+      (*latest.add_running() = own.running(0)).set_host(host);
     if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
       latest.set_ms_ago(own.ms_ago());
   };

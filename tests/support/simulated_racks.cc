@@ -84,7 +84,13 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LastWork> {
         proto::LastWork reply;
         for (const std::string& host : request.hosts()) {
-          if (!hosts_.at(host).away) reply.add_answered(host);
+          if (hosts_.at(host).away) continue;
+          reply.add_answered(host);
+          if (!request.list_running()) continue;
+          const proto::HostAssignments duties = co_await awake(host).ledger->assignments();
+          proto::LastWork::Running& running = *reply.add_running();
+          running.set_host(host);
+          for (const auto& duty : duties.guests()) running.add_instances(duty.instance());
         }
         co_return reply;
       });

@@ -99,6 +99,7 @@ Task<> DomainNotes::erase(std::string uuid, bool stays_unseen) {
     fs::remove(permits_dir_ / (uuid + ".migrated"));
     fs::remove(permits_dir_ / (uuid + ".published"));
     fs::remove(notes_dir_ / (uuid + ".stamp"));
+    fs::remove(notes_dir_ / (uuid + ".redefined"));
     fs::remove(notes_dir_ / (uuid + ".stopped"));
   });
   if (is_foreign) foreign_.insert(uuid);
@@ -134,6 +135,19 @@ void DomainNotes::set_stamp(const std::string& uuid, Stamp stamp) const {
   const std::lock_guard lock(beside_);
   replace_file(notes_dir_ / (uuid + ".stamp"),
                fmt::format("{} {} {}", stamp.first_instance, stamp.instance, stamp.stamp));
+}
+
+uint64_t DomainNotes::redefinitions(const std::string& uuid, const proto::DomainNote& note) const {
+  const Path file = notes_dir_ / (uuid + ".redefined");
+  uint64_t instance = 0, count = 0;
+  if (fs::exists(file)) std::istringstream(read_file(file)) >> instance >> count;
+  return instance == note.instance() ? count : note.redefinitions();
+}
+
+void DomainNotes::set_redefinitions(const std::string& uuid, uint64_t instance,
+                                    uint64_t count) const {
+  const std::lock_guard lock(beside_);
+  replace_file(notes_dir_ / (uuid + ".redefined"), fmt::format("{} {}", instance, count));
 }
 
 DomainNotes::Published DomainNotes::published(const std::string& uuid) const {

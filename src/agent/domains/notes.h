@@ -55,6 +55,11 @@ class DomainNotes {
   Stamp stamp(const std::string& uuid) const;
   void set_stamp(const std::string& uuid, Stamp stamp) const;
 
+  // The record's `redefinitions` that this host has heard of, or was about to bring about. A record
+  // with more shows that this host's disk has gone back in time. It survives a loss of power.
+  uint64_t redefinitions(const std::string& uuid, const proto::DomainNote& note) const;
+  void set_redefinitions(const std::string& uuid, uint64_t instance, uint64_t count) const;
+
   // What ChangeMarks knows of that definition, for a later daemon in this boot.
   struct Published {
     uint64_t instance = 0;

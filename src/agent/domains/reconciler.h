@@ -57,6 +57,7 @@ class DomainReconciler {
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
   // `has_begun`: an earlier try may have written the definition that is there.
+  Task<> require_known_to_libvirt(std::string uuid);
   Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved,
                             bool has_begun = false);
   Task<bool> has_never_left(const guest::LocalGuest& held, const Record& record);

@@ -71,6 +71,18 @@ bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,
   return stamp != 0 && !is_known && (note.instance() != 0 || note.is_spare());
 }
 
+// A define that has failed can make libvirt forget a domain that runs. The next would make a second
+// domain, which is shut off and could be started.
+Task<> DomainReconciler::require_known_to_libvirt(std::string uuid) {
+  for (const auto& each : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
+    if (each.uuid == uuid && each.active) co_return;
+  }
+  if (const auto instance = guests_.domain(uuid); instance && instance->vmm().is_alive()) {
+    throw Error(Error::kConflict,
+                "its QEMU runs, but libvirt has forgotten it; restart libvirtd on this host");
+  }
+}
+
 Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
                                             const proto::SavedDomain& saved, bool has_begun) {
   const std::string& uuid = record.definition().libvirt().uuid();

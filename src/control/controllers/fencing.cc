@@ -205,10 +205,20 @@ bool Fencing::is_known_off(const std::string& host) {
 
 Task<bool> Fencing::is_off_now(std::string host) {
   if (!cluster_.racks.unreachable(host)) co_return false;
-  Power power = Power::kUnknown;
-  if (!cluster_.settings.power_probe.empty() && co_await try_await(find_power(host), power))
-    co_return false;
-  co_return !cluster_.term.over() && is_off_given(host, power);
+  if (cluster_.settings.power_probe.empty())
+    co_return !cluster_.term.over() && is_off_given(host, Power::kUnknown);
+  // All who wait for one host share its next probe, so clients cannot queue probes without end.
+  Asking& asking = asking_[host];
+  const uint64_t begun = asking.begun;
+  const auto turn = co_await asking.turn.acquire();
+  if (asking.begun == begun) {
+    const auto permit = co_await askers_.acquire();
+    ++asking.begun;
+    asking.power.reset();
+    Power power = Power::kUnknown;
+    if (!co_await try_await(find_power(host), power)) asking.power = power;
+  }
+  co_return !cluster_.term.over() && is_off_given(host, asking.power);
 }
 
 Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string actor) {

@@ -59,6 +59,12 @@ class Fencing {
     std::string doubt;
   };
 
+  struct Asking {  // by is_off_now()
+    Semaphore turn;
+    uint64_t begun = 0;          // probes so far
+    std::optional<Power> power;  // by the last of those
+  };
+
   Task<Power> find_power(std::string host);
   Task<bool> can_say_on(std::string host);
   Task<bool> knock(std::string host);
@@ -75,6 +81,8 @@ class Fencing {
   ClusterView& cluster_;
   std::map<std::string, Probing> probing_;
   Semaphore probes_{16};
+  std::map<std::string, Asking> asking_;
+  Semaphore askers_{16};  // they queue here, and so not ahead of a restart's probe
   std::map<std::string, Time> next_trial_;  // of the probe, on a live host
   Time next_look_ = Time::min();            // at `next_trial_`
   Semaphore trials_{4};

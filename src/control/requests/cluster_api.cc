@@ -12,6 +12,7 @@ namespace gangway::control {
 namespace {
 
 constexpr uint32_t kDefaultEvents = 100;
+constexpr Duration kEventsSettle = 5s;
 constexpr Duration kRecoveryWait = 5s;
 constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
 
@@ -328,13 +329,22 @@ Task<api::Status> ClusterApi::status() {
   co_return status;
 }
 
-api::EventList ClusterApi::list_events(const api::ListEvents& request) {
+// A client that follows the log asks for what comes after the last event that it has. So none is
+// listed while an earlier one is on its way.
+Task<api::EventList> ClusterApi::list_settled_events(api::ListEvents request) {
+  const auto reconciler = coordinator_.reconciler();
+  const uint64_t last = co_await reconciler->cluster.term.settle_events(kEventsSettle);
+  co_return list_events(request, last);
+}
+
+api::EventList ClusterApi::list_events(const api::ListEvents& request, uint64_t last) {
   const auto reconciler = coordinator_.reconciler();
   const uint32_t limit = request.limit() > 0 ? request.limit() : kDefaultEvents;
   api::EventList list;
   const auto& events = records_.events.all();
   for (auto event = events.rbegin(); event != events.rend(); ++event) {
     const proto::EventRecord& record = event->second.record;
+    if (record.sequence() > last) continue;
     if (record.sequence() <= request.after() || std::cmp_equal(list.events_size(), limit)) break;
     if (request.drain().empty() || record.drain() == request.drain()) *list.add_events() = record;
   }

@@ -21,7 +21,8 @@ class ClusterApi {
 
   Task<api::Status> confirmed_status();  // throws where the next would be `unconfirmed`
   Task<api::Status> status();            // answers without the store too, and then says so
-  api::EventList list_events(const api::ListEvents& request);
+  Task<api::EventList> list_settled_events(api::ListEvents request);
+  api::EventList list_events(const api::ListEvents& request, uint64_t last = UINT64_MAX);
 
  private:
   Coordinator& coordinator_;

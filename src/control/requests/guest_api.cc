@@ -455,7 +455,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   ClusterView& cluster = reconciler->cluster;
   Names owners;
   for (const auto& name : names) owners.insert(ledger_.guests.find(name)->owner());
-  const Names answering = co_await hosts_that_answer(cluster, std::move(owners));
+  const RollCall roll = co_await call_roll(cluster, std::move(owners));
   Names pruned;
   Names of_unknown_age;
   const auto prune = [&](const std::string& name,
@@ -470,7 +470,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
       if (made == 0 || age / 1e3 < request.older_than_seconds()) return {};
     }
     // A guest that may be down needs its image, or the paused instance that its move has kept.
-    const bool runs = guest->state() == State::RUNNING && answering.contains(guest->owner()) &&
+    const bool runs = guest->state() == State::RUNNING && roll.runs(*guest) &&
                       reconciler->fencing.evidence(*guest).empty() &&
                       !ledger::awaits_arrival(*guest);
     if (all && (!runs || guest->has_uncommitted())) return {};

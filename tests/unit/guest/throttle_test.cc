@@ -86,6 +86,24 @@ TEST_F(Throttling, EndsThoughWhoeverHoldsTheGuestIsStopped) {
   ::waitpid(daemon, nullptr, 0);
 }
 
+// Or else a guest that is held for 99% of the time runs for a tenth of it, on a busy host.
+TEST_F(Throttling, TakesItsCoreFromAGuestInAnyGroup) {
+  bool is_allowed = false;
+  std::thread([&] {
+    const sched_param lowest{.sched_priority = 1};
+    is_allowed = ::pthread_setschedparam(::pthread_self(), SCHED_FIFO, &lowest) == 0;
+  }).join();
+  if (!is_allowed) GTEST_SKIP() << "no process may have a real-time priority here";
+  Throttle throttle(guest_);
+  EXPECT_TRUE(eventually([&] {
+    throttle.set(0.99);
+    constexpr std::string_view kField = "TracerPid:";
+    const std::string text = status();
+    const pid_t tracer = std::stoi(text.substr(text.find(kField) + kField.size()));
+    return tracer != 0 && ::sched_getscheduler(tracer) == SCHED_FIFO;
+  }));
+}
+
 TEST(Throttle, SaysSoIfItFindsNoProcessor) {
   Throttle throttle(Process::open(::getpid()).value());
   EXPECT_THAT([&] { throttle.set(0.5); },

@@ -135,6 +135,10 @@ int Throttle::Tracer::main(void* argument) {
       ::syscall(SYS_timer_create, CLOCK_MONOTONIC, &kill, &timer) != 0) {
     return 1;
   }
+  // QEMU is in another group of the scheduler, in which no niceness counts. On a busy host it would
+  // keep its core for milliseconds after each release. Where this is refused, it still does.
+  const sched_param lowest{.sched_priority = 1};
+  ::syscall(SYS_sched_setscheduler, 0, SCHED_FIFO, &lowest);
   ::syscall(SYS_prctl, PR_SET_NAME, "throttle");
   while (self.must_end.value == 0) {
     const itimerspec end{.it_value = as_timespec(self.expires)};

@@ -36,8 +36,10 @@ void UplinkMeter::add_rates(api::Uplink& uplink) const {
   const Totals& last = history_.back();
   const double seconds = to_seconds(last.at - first.at);
   if (seconds <= 0) return;
-  uplink.set_out_bits_per_second(8 * (last.out - first.out) / seconds);
-  uplink.set_in_bits_per_second(8 * (last.in - first.in) / seconds);
+  // A leader may report any counter, and the rate must fit an integer.
+  const auto rate = [&](uint64_t bytes) { return std::min(8.0 * bytes / seconds, 1e18); };
+  uplink.set_out_bits_per_second(rate(last.out - first.out));
+  uplink.set_in_bits_per_second(rate(last.in - first.in));
   uplink.set_share_of_cap(
       std::max(last.out_seconds - first.out_seconds, last.in_seconds - first.in_seconds) / seconds);
 }

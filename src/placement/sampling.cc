@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <limits>
 
 #include "base/units.h"
 
@@ -19,10 +20,14 @@ double within(double value, double least, double most) {
   return std::isfinite(value) ? std::clamp(value, least, most) : most;
 }
 
+double nonzero_pages(const proto::GuestSurvey& guest) {
+  return std::min<uint64_t>(guest.nonzero_pages(), std::numeric_limits<PageNumber>::max());
+}
+
 // The count of pages is exact, and is the better figure unless the samples show that many of those
 // pages are equal.
 double distinct_bytes(const proto::GuestSurvey& guest, uint32_t one_in) {
-  const double expected = 1.0 * guest.nonzero_pages() / one_in;
+  const double expected = nonzero_pages(guest) / one_in;
   const bool repetitive =
       !guest.samples().empty() && guest.samples_size() < expected - 4 * std::sqrt(expected);
   return (repetitive ? guest.samples_size() : expected) * one_in * kPageSize;
@@ -50,7 +55,7 @@ std::vector<Content> contents_of(const std::vector<proto::GuestSurvey>& guests, 
   for (const auto& guest : guests) {
     Content& content = contents.emplace_back();
     content.bytes_per_sample = 1.0 * sampling.one_in * sampling.thinning * kPageSize;
-    content.nonzero_bytes = 1.0 * guest.nonzero_pages() * kPageSize;
+    content.nonzero_bytes = nonzero_pages(guest) * kPageSize;
     content.compressed_share =
         guest.compressed_share() > 0 ? within(guest.compressed_share(), 0, 1) : 1;
     content.similarity_saving = within(guest.similarity_saving(), 0, 1);

@@ -39,6 +39,14 @@ TEST_F(MeterTest, ACapThatIsPassedIsShownAsPassed) {
   EXPECT_NEAR(send_heartbeat(kCap, 1.5).share_of_cap(), 1.5, 1e-6);
 }
 
+TEST_F(MeterTest, AnAbsurdCounterGivesARateThatFitsItsField) {
+  report_.set_bytes_out(1ULL << 60);
+  report_.set_bytes_in(1ULL << 60);
+  const api::Uplink uplink = send_heartbeat(kCap, 0);
+  EXPECT_EQ(uplink.out_bits_per_second(), 1e18);
+  EXPECT_EQ(uplink.in_bits_per_second(), 1e18);
+}
+
 TEST_F(MeterTest, RatesForgetAfterASecondAndTotalsOutlastALeader) {
   EXPECT_EQ(send_heartbeat(kCap, 1).out_bits_per_second(), kCap);
   report_.set_term(2);

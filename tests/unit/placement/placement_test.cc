@@ -299,6 +299,14 @@ TEST(SamplingTest, EqualGuestsAreJudgedEqualAndRepeatedPagesCountOnce) {
   EXPECT_NEAR(contents.back().compressed_bytes() / kGuest, 0.25, 0.04);
 }
 
+TEST(SamplingTest, NoGuestIsBelievedToHaveMorePagesThanCanBeNumbered) {
+  std::vector<proto::GuestSurvey> guests(1);
+  guests[0].set_nonzero_pages(UINT64_MAX);
+  const Content content = contents_of(guests, {.one_in = 32}).front();
+  EXPECT_LE(content.nonzero_bytes, 0x1p44);
+  EXPECT_LE(content.compressed_bytes(), 0x1p44);
+}
+
 TEST_F(PlacementTest, EstimatesFollowTheScopeOfDeduplication) {
   add_movers(add_rack(), 8, {0, {{1, 256, 256}}, 1.0});
   add_rack(2, kGiB);

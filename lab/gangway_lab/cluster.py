@@ -88,7 +88,8 @@ class Cluster:
             host.on_start = functools.partial(cgroups.put_in_slice, layout, "system")
         for name in names:
             site = self.network.site_of(name)
-            site = self.guest_network.add_host(site) if self.guest_network else site
+            if self.guest_network:
+                site = self.guest_network.add_host(site, settings.macvtap)
             self.hosts[name].libvirt = libvirt_host.LibvirtHost(
                 layout, name, settings, site, cores.get(name)
             )

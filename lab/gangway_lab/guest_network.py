@@ -43,10 +43,13 @@ class GuestNetwork:
             self._site.batch("ip", [f"{link} peer name street netns {site.path}"])
             site.batch("ip", [bridge, f"link set street master {self.BRIDGE} up"])
 
-    def add_host(self, rack_site):
+    def add_host(self, rack_site, macvtap):
         """Returns the namespace for a libvirt host's domains."""
-        site = Namespace()
-        link = f"link add name host{next(self._hosts)} master {self.BRIDGE} up type veth"
+        site, number = Namespace(), next(self._hosts)
+        if macvtap:
+            # A macvtap's file is named after its index, and the lab's hosts share one /dev.
+            site.batch("ip", ["link add type veth"] * 20 * (number + 1))
+        link = f"link add name host{number} master {self.BRIDGE} up type veth"
         rack_site.batch("ip", [f"{link} peer name street netns {site.path}"])
         bridge = f"link add name {self.BRIDGE} up type bridge"
         site.batch("ip", ["link set lo up", bridge, f"link set street master {self.BRIDGE} up"])

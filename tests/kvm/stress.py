@@ -120,11 +120,6 @@ class Macvtap(Feature):
     """Counts the frames that macvtaps have received."""
 
     def __init__(self, lab):
-        # A macvtap's file is named after its index, and the lab's hosts share one /dev.
-        libvirtds = subprocess.check_output(["pidof", "libvirtd"], text=True).split()
-        for number, pid in enumerate(libvirtds, 1):
-            links = "link add type veth\n" * 20 * number
-            subprocess.run(f"nsenter -t {pid} -n ip -b -".split(), input=links.encode(), check=True)
         self._frames = {}
         _repeat_for_each_qemu(self._note, 0.2)
 

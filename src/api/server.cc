@@ -79,6 +79,11 @@ Task<> send(net::HttpsStream& stream, http::status status, Response response, bo
   }
 }
 
+Task<> handshake(net::HttpsStream& stream) {
+  stream.allow(kHandshakeTime);
+  co_await stream.tls.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+}
+
 Response response_to(const Error& error) {
   return {"application/json", print_json({{"error", error.what()}}) + "\n"};
 }
@@ -113,12 +118,14 @@ void Server::listen(const std::string& address) {
 
 Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
   const Time accepted = now();
-  if (const auto failure = co_await try_await(handshake(*stream))) {
-    std::erase(handshakes_, stream.get());
+  boost::system::error_code gone;
+  auto& plain = stream->tls.next_layer();
+  const std::string from = plain.socket().remote_endpoint(gone).address().to_string();
+  const std::function<void()> close = [&] { plain.close(); };
+  if (const auto failure = co_await handshakes_.run(from, handshake(*stream), close)) {
     spdlog::debug("refused an HTTPS connection: {}", failure->what());
     co_return;
   }
-  std::erase(handshakes_, stream.get());
   const net::Identity caller = net::peer_identity(stream->tls.native_handle());
   const size_t brief = caller.role == Role::kAdmin ? kMaxBriefConnectionsEach : 0;
   if (const size_t open = ++connections_[caller.name]; open <= kMaxConnectionsEach + brief) {
@@ -127,16 +134,6 @@ Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
     if (ending) spdlog::debug("{}'s HTTPS connection ended: {}", caller.name, ending->what());
   }
   if (--connections_[caller.name] == 0) connections_.erase(caller.name);
-}
-
-Task<> Server::handshake(net::HttpsStream& stream) {
-  if (handshakes_.size() == kMaxHandshakes) {
-    handshakes_.front()->tls.next_layer().close();
-    handshakes_.pop_front();
-  }
-  handshakes_.push_back(&stream);
-  stream.allow(kHandshakeTime);
-  co_await stream.tls.async_handshake(asio::ssl::stream_base::server, use_awaitable);
 }
 
 Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,

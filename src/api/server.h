@@ -1,10 +1,10 @@
 #pragma once
 
-#include <list>
 #include <map>
 
 #include "base/async.h"
 #include "base/bytes.h"
+#include "net/handshakes.h"
 #include "net/identity.h"
 
 namespace gangway::net {
@@ -40,7 +40,6 @@ class Server {
   using Handler = std::function<Task<Response>(const Request&)>;
 
   static constexpr size_t kMaxBodyBytes = 4 * kMiB;
-  static constexpr size_t kMaxHandshakes = 64;  // a newcomer displaces the oldest
   static constexpr size_t kMaxConnectionsEach = 32;
   // An administrator gets so many more for one request each, so that those who watch do not lock it
   // out.
@@ -56,14 +55,13 @@ class Server {
 
  private:
   Task<> serve_connection(std::shared_ptr<net::HttpsStream> stream);
-  Task<> handshake(net::HttpsStream& stream);
   Task<> answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,
                     bool is_brief);
 
   net::Credentials& credentials_;
   const Handler handler_;
   const Pace pace_;
-  std::list<net::HttpsStream*> handshakes_;
+  net::Handshakes handshakes_;
   std::map<std::string, size_t> connections_;  // by the caller's name
 };
 

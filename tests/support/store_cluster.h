@@ -55,10 +55,11 @@ class StoreCluster {
   }
   etcd::Client& connect(int member) { return forever<etcd::Client>(credentials(member), members_); }
 
-  void start(int member, const std::string& abandon = "") {
+  void start(int member, const std::string& abandon = "") { start(member, abandon, members_); }
+  void start(int member, const std::string& abandon, const etcd::Members& members) {
     std::vector<std::string> command{TEST_SUPERVISOR, root_, name(member),
                                      std::to_string(boots_[member]), abandon};
-    for (const auto& [name, at] : members_) command.push_back(name + "=" + at);
+    for (const auto& [name, at] : members) command.push_back(name + "=" + at);
     std::vector<char*> arguments;
     for (std::string& argument : command) arguments.push_back(argument.data());
     arguments.push_back(nullptr);
@@ -88,6 +89,12 @@ class StoreCluster {
   void wipe(int member) {
     cut_power(member);
     std::filesystem::remove_all(disk(member));
+  }
+  // Supervisors that are started from now on have its new address.
+  void replace_machine(int member) {
+    wipe(member);
+    members_[name(member)] = address(21000 + 10 * member);
+    client_ = &connect(member);
   }
   void back_up(int member) {
     signal(member, SIGSTOP);

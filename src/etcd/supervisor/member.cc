@@ -11,11 +11,13 @@
 #include <thread>
 
 #include "etcd/supervisor/database.h"
+#include "etcd/supervisor/revocations.h"
 #include "net/network.h"
 
 namespace gangway::etcd {
 namespace {
 
+constexpr std::string_view kRevoked = "revoked.pem";
 constexpr int kMaxDeaths = 3;
 constexpr Duration kDeathsForgotten = 1min;
 
@@ -77,12 +79,42 @@ void wait_for_end(pid_t child) {
   while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
+std::string add_to_port(const std::string& address, int difference) {
+  const size_t colon = address.rfind(':');
+  return fmt::format("{}:{}", address.substr(0, colon),
+                     std::stoi(address.substr(colon + 1)) + difference);
+}
+
+Path run_dir_note(const SupervisorSettings& settings) {
+  return settings.data_dir / "store" / "run-dir";
+}
+
+// A supervisor that is run by hand uses the service's directory. Otherwise the service would find
+// an old seal there, and take the disk for rolled back.
+Path run_dir_of(const SupervisorSettings& settings) {
+  if (!settings.run_dir.empty() || !exists(run_dir_note(settings))) return settings.run_dir;
+  const Path last = read_file(run_dir_note(settings));
+  return access(last.c_str(), W_OK) == 0 ? last : Path();
+}
+
+void note_run_dir(const SupervisorSettings& settings) {
+  const Path note = run_dir_note(settings);
+  if (settings.run_dir.empty() || (exists(note) && read_file(note) == settings.run_dir)) return;
+  try {
+    replace_file(note, settings.run_dir.string());
+  } catch (const Error& error) {  // the supervisor must answer on a full disk too
+    spdlog::warn("{}", error.what());
+  }
+}
+
 }  // namespace
 
 std::string address_of(const std::string& client_address, Port port) {
-  const size_t colon = client_address.rfind(':');
-  return fmt::format("{}:{}", client_address.substr(0, colon),
-                     std::stoi(client_address.substr(colon + 1)) + static_cast<int>(port));
+  return add_to_port(client_address, static_cast<int>(port));
+}
+
+std::string client_address_in(const std::string& peer_url) {
+  return add_to_port(peer_url.substr(peer_url.rfind('/') + 1), -static_cast<int>(Port::kPeers));
 }
 
 std::string peer_url(const std::string& client_address) {
@@ -90,7 +122,8 @@ std::string peer_url(const std::string& client_address) {
 }
 
 Member::Member(const SupervisorSettings& settings)
-    : settings_(settings), files_(settings.data_dir / "store", settings.run_dir, settings.boot_id) {
+    : settings_(settings),
+      files_(settings.data_dir / "store", run_dir_of(settings), settings.boot_id) {
   check_installed_etcd();
   std::filesystem::create_directories(files_.path());
   sync_directory(settings.data_dir);
@@ -103,6 +136,12 @@ Member::Member(const SupervisorSettings& settings)
     std::this_thread::sleep_for(20ms);
   }
   trusted_authority();
+  note_run_dir(settings);
+}
+
+void Member::follow_revocations() const {
+  if (settings_.tls.revoked.empty()) return;
+  show_as_one_list(settings_.tls.revoked, files_.path() / kRevoked);
 }
 
 // etcd admits every certificate that its authority signed, so it is given the one that signs
@@ -153,8 +192,9 @@ void Member::start(const Members& cluster, const char* how) {
     command.push_back(side + "trusted-ca-file=" + authority.string());
   }
   if (!settings_.tls.revoked.empty()) {
-    command.push_back("--client-crl-file=" + settings_.tls.revoked.string());
-    command.push_back("--peer-crl-file=" + settings_.tls.revoked.string());
+    follow_revocations();
+    command.push_back("--client-crl-file=" + (files_.path() / kRevoked).string());
+    command.push_back("--peer-crl-file=" + (files_.path() / kRevoked).string());
   }
   command.insert(command.end(), kTuning.begin(), kTuning.end());
   const File lifeline = start_sealer();

@@ -11,12 +11,15 @@ namespace gangway::etcd {
 enum class Port { kClients, kPeers, kSupervisor };
 std::string address_of(const std::string& client_address, Port port);
 std::string peer_url(const std::string& client_address);
+std::string client_address_in(const std::string& peer_url);
 
 // This host's etcd: the child process and its directory, DATA_DIR/store. Besides the files of
 // StoreDirectory, that has:
 //
 //   lock            held by the supervisor and its children
 //   authority.pem   whose certificates etcd accepts
+//   revoked.pem     and which of those it refuses; see revocations.h
+//   run-dir         names the last run_dir, for a supervisor that is started without one
 //
 // Every call blocks, briefly, and throws Error.
 class Member {
@@ -32,6 +35,7 @@ class Member {
   void stop();
   bool running();
   void note_caught_up();
+  void follow_revocations() const;
 
   LogEnd log_end();  // only while it is stopped
   StoreDirectory& files() { return files_; }

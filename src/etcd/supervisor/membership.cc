@@ -22,6 +22,11 @@ bool is_at(const Json& entry, const std::string& client_address) {
   return entry.value("peerURLs", Json()) == Json::array({peer_url(client_address)});
 }
 
+// A member of that name at another address is a machine that is to be replaced.
+bool is_seat_of(const Json& entry, const std::string& name, const Members& members) {
+  return is_at(entry, members.at(name)) || entry.value("name", "") == name;
+}
+
 // Fails if the turn is taken, and then says by whom.
 Transaction look_at_turn() { return {.expect = {{kTurnKey, 0}}}; }
 
@@ -51,11 +56,16 @@ Members Membership::configured(const Json& entries) const {
   for (const Json& entry : entries) {
     const auto found = std::ranges::find_if(
         settings_.members, [&](const auto& member) { return is_at(entry, member.second); });
-    if (found == settings_.members.end()) {
+    const std::string name = entry.value("name", "");
+    const bool is_known =
+        found != settings_.members.end()
+            ? members.insert(*found).second
+            : settings_.members.contains(name) &&
+                  members.emplace(name, client_address_in(entry.at("peerURLs").at(0))).second;
+    if (!is_known) {
       throw Error(Error::kConflict, "the store has a member that store.members does not name: {}",
                   entry.dump());
     }
-    members.insert(*found);
   }
   return members;
 }
@@ -104,7 +114,7 @@ Task<> Membership::remove_silent_voter(std::string name) {
   for (const Client::MemberHealth& member : co_await all_.health()) {
     if (member.name != name || member.voting) continue;
     for (const Json& entry : listed) {
-      if (is_at(entry, settings_.members.at(name)))
+      if (is_seat_of(entry, name, settings_.members))
         co_await all_.call("/v3/cluster/member/remove", Json{{"ID", entry.at("ID")}}.dump());
     }
   }
@@ -120,7 +130,9 @@ Task<> Membership::undo_others_rejoin() {
   for (const Json& entry : listed) {
     if (!entry.value("isLearner", false)) {
       ++voters;
-      std::erase_if(unseated, [&](const auto& member) { return is_at(entry, member.second); });
+      std::erase_if(unseated, [&](const auto& member) {
+        return is_seat_of(entry, member.first, settings_.members);
+      });
     } else if (!is_at(entry, settings_.members.at(settings_.name))) {
       co_await all_.call("/v3/cluster/member/remove", Json{{"ID", entry.at("ID")}}.dump());
     }
@@ -134,12 +146,17 @@ Task<> Membership::undo_others_rejoin() {
   co_await all_.call("/v3/cluster/member/add", seat.dump());
 }
 
-void Membership::check_is_successor(const PeerStates& answering) const {
+void Membership::check_has_moved(const std::string& member, const PeerStates& answering) const {
   for (const auto& [name, peer] : answering) {
-    const auto listed = peer.members().find(settings_.name);
+    const auto listed = peer.members().find(member);
     if (!peer.serving() || listed == peer.members().end() ||
-        listed->second == settings_.members.at(settings_.name)) {
+        listed->second == settings_.members.at(member)) {
       continue;
+    }
+    if (member != settings_.name) {
+      throw Error(Error::kConflict,
+                  "{} has {} at {}; give every control host the same store.members", name, member,
+                  listed->second);
     }
     throw Error(Error::kConflict,
                 "{0} has {1} at {2}, so this machine does not take that member's place. If this "
@@ -148,11 +165,24 @@ void Membership::check_is_successor(const PeerStates& answering) const {
   }
 }
 
+// A machine that is to be replaced may still vote. The store must not need it, nor this member.
+void Membership::check_others(const Members& others, const PeerStates& answering) const {
+  const size_t serving =
+      std::ranges::count_if(answering, [](const auto& peer) { return peer.second.serving(); });
+  for (const auto& [name, address] : others) {
+    if (address == settings_.members.at(name)) continue;
+    check_has_moved(name, answering);
+    if (serving >= majority_of(settings_.members.size())) continue;
+    throw Error(Error::kConflict,
+                "the store still has {} at {}, and only {} of the members in store.members serve; "
+                "see docs/store.md",
+                name, address, serving);
+  }
+}
+
 Task<Membership::Seat> Membership::replace(PeerStates answering) {
-  // A member of this name at another address is the machine that this one replaces.
   const auto is_own = [&](const Json& entry) {
-    return is_at(entry, settings_.members.at(settings_.name)) ||
-           entry.value("name", "") == settings_.name;
+    return is_seat_of(entry, settings_.name, settings_.members);
   };
   // Checked before the turn is taken, since a member that cannot join would keep it.
   Json others = Json::array();
@@ -160,10 +190,10 @@ Task<Membership::Seat> Membership::replace(PeerStates answering) {
     if (!is_own(entry)) {
       others.push_back(entry);
     } else if (!is_at(entry, settings_.members.at(settings_.name))) {
-      check_is_successor(answering);
+      check_has_moved(settings_.name, answering);
     }
   }
-  configured(others);
+  check_others(configured(others), answering);
 
   const Time renewed = now();
   co_await take_turn(answering);
@@ -235,7 +265,13 @@ Task<bool> Membership::has_wrong_database(net::Network& network) {
 Task<Membership::Listing> Membership::as_seen_by(std::string name) {
   Gateway peer(credentials_, name, address_of(settings_.members.at(name), Port::kPeers));
   const Json entries = co_await peer.call("/members", "", now() + 1s);
-  co_return Listing{configured(entries), entries.dump()};
+  const Members members = configured(entries);
+  const auto own = members.find(settings_.name);
+  if (own != members.end() && own->second != settings_.members.at(settings_.name)) {
+    throw Error(Error::kNotFound, "the store has {} at {}, so this machine has no seat in it",
+                settings_.name, own->second);
+  }
+  co_return Listing{members, entries.dump()};
 }
 
 Task<Membership::Listing> Membership::as_seen_by_others() {

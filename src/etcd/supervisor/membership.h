@@ -26,6 +26,7 @@ class Membership {
   //
   // A member of this name at another address is removed only if no supervisor that serves has that
   // name at another address than this host's. Otherwise this may be the machine that was replaced.
+  // Other members may be at such addresses too, if those that serve agree and are a majority.
   Task<Seat> replace(PeerStates answering);
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
@@ -48,17 +49,20 @@ class Membership {
     std::string text;  // which has their ids too
     bool operator==(const Listing&) const = default;
   };
-  // The members as one sees them, even one that has no majority.
+  // The members as one sees them, even one that has no majority. Throws Error::kNotFound if this
+  // host's is at another address.
   Task<Listing> as_seen_by(std::string name);
   Task<Listing> as_seen_by_others();
 
  private:
   Task<> take_turn(const PeerStates& answering);
-  void check_is_successor(const PeerStates& answering) const;
+  void check_has_moved(const std::string& member, const PeerStates& answering) const;
+  void check_others(const Members& others, const PeerStates& answering) const;
   Task<> remove_silent_voter(std::string name);
   Task<> undo_others_rejoin();
   Task<nlohmann::json> entries();
   Task<nlohmann::json> entry_of(std::string name);
+  // The members by name, each at the address that the store has for it.
   Members configured(const nlohmann::json& entries) const;
 
   const SupervisorSettings& settings_;

@@ -60,6 +60,7 @@ const std::string& QuorumRecovery::leader() const {
 void QuorumRecovery::store_serves() {
   abandoned_.clear();
   rounds_ = 0;
+  lacks_seats_ = false;
   needed_ = majority_of(settings_.members.size());
   waiting_since_.reset();
 }
@@ -119,7 +120,8 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   }
 
   check_one_store(histories);
-  const auto plan = plan_recovery(settings_.members.size(), logs, abandoned_, rounds_);
+  const auto plan =
+      plan_recovery(settings_.members.size(), logs, abandoned_, rounds_, lacks_seats_);
   ++rounds_;
   needed_ = std::min(plan.size(), majority_of(settings_.members.size()));
   for (const auto& [name, log] : logs) {
@@ -141,7 +143,11 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   }
   co_await starting.join();
   for (const auto& [name, how] : plan) {
-    if (how == proto::StartMember::EMPTY) co_await start(name);  // one at a time
+    if (how != proto::StartMember::EMPTY) continue;
+    const auto failure = co_await try_await(start(name));  // one at a time
+    if (!failure) continue;
+    lacks_seats_ |= failure->kind() == Error::kNotFound;
+    throw Error(*failure);
   }
 }
 

@@ -36,6 +36,7 @@ class QuorumRecovery {
   std::set<std::string> abandoned_;  // for one outage only
   size_t needed_;                    // running members, for an election
   size_t rounds_ = 0;                // in this outage
+  bool lacks_seats_ = false;         // see plan_recovery()
   std::optional<Time> waiting_since_;
 };
 

@@ -105,7 +105,7 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
 }
 
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
-                   size_t round) {
+                   size_t round, bool lacks_seats) {
   const size_t majority = majority_of(members);
   if (halted.size() < majority) {
     throw Error(Error::kConflict,
@@ -141,6 +141,14 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
     throw Error(Error::kConflict,
                 "one of the members that are here was rejoining, and has no vote; start one more, "
                 "on an empty disk if need be");
+  }
+
+  // Only a majority could give new addresses their seats, and that majority has been given up.
+  for (const auto& [name, log] : logs) {
+    if (lacks_seats && abandoned.size() >= majority && !abandoned.contains(name) && log == best &&
+        !halted.at(name).has_no_vote) {
+      return {{name, proto::StartMember::ALONE}};
+    }
   }
 
   // A member without a log is started only if the others are too few, or have failed to elect a

@@ -28,7 +28,9 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
 // `halted` has the logs of every member but perhaps the `abandoned`,
 // whose logs an administrator has given up. Each `round` tries other laggards, since one may turn
 // out to have no vote. Throws Error::kConflict, saying why, if it cannot be done safely.
+//
+// `lacks_seats` says that an empty member could not be started, since it has a new address.
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
-                   size_t round);
+                   size_t round, bool lacks_seats = false);
 
 }  // namespace gangway::etcd

@@ -21,6 +21,7 @@ constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
 // A backup that is younger than this may pass for the log.
 constexpr Duration kHistoryInterval = 2s;
+constexpr Duration kRevocationInterval = 1s;
 constexpr Duration kComparisonInterval = 10min;
 // For which the members that another etcd lists must stay the same, before they are believed.
 constexpr Duration kMembersSettled = 1s;
@@ -61,6 +62,7 @@ class Supervisor {
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
+    spawn("following revocations for etcd", follow_revocations());
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());
@@ -187,6 +189,17 @@ class Supervisor {
       if (serving_ && rejoined_) co_await try_await(save());
       // A late copy of its request may have taken the turn again, which would block all others.
       if (serving_ && rejoined_) co_await try_await(membership_.finish_rejoin());
+    }
+  }
+
+  Task<> follow_revocations() {
+    const auto follow = [&]() -> Task<> { co_return member_.follow_revocations(); };
+    for (;; co_await sleep(kRevocationInterval)) {
+      if (!member_.running()) continue;
+      const auto failure = co_await try_await(follow());
+      if (!failure) continue;
+      spdlog::error("etcd may accept a certificate that is revoked: {}", failure->what());
+      co_await sleep(kComplaintInterval);
     }
   }
 

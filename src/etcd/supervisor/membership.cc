@@ -27,6 +27,20 @@ bool is_seat_of(const Json& entry, const std::string& name, const Members& membe
   return is_at(entry, members.at(name)) || entry.value("name", "") == name;
 }
 
+// A seat whose etcd has never started has no name. Returns its id if it can only be that of `name`,
+// since each other member has one of the rest.
+Json unnamed_seat_of(const std::string& name, const Json& entries, const Members& members) {
+  Members unseated = members;
+  Json id;
+  for (const Json& entry : entries) {
+    const size_t seated = std::erase_if(
+        unseated, [&](const auto& member) { return is_seat_of(entry, member.first, members); });
+    if (seated == 0 && entry.value("name", "").empty()) id = entry.at("ID");
+  }
+  const bool is_last = unseated.size() == 1 && unseated.contains(name);
+  return is_last && entries.size() == members.size() ? id : Json();
+}
+
 // Fails if the turn is taken, and then says by whom.
 Transaction look_at_turn() { return {.expect = {{kTurnKey, 0}}}; }
 
@@ -181,12 +195,18 @@ void Membership::check_others(const Members& others, const PeerStates& answering
 }
 
 Task<Membership::Seat> Membership::replace(PeerStates answering) {
+  const Json listed = co_await entries();
+  const bool is_expected = std::ranges::any_of(answering, [&](const auto& peer) {
+    return peer.second.serving() && peer.second.members().contains(settings_.name);
+  });
+  const Json unnamed =
+      is_expected ? unnamed_seat_of(settings_.name, listed, settings_.members) : Json();
   const auto is_own = [&](const Json& entry) {
-    return is_seat_of(entry, settings_.name, settings_.members);
+    return is_seat_of(entry, settings_.name, settings_.members) || entry.at("ID") == unnamed;
   };
   // Checked before the turn is taken, since a member that cannot join would keep it.
   Json others = Json::array();
-  for (const Json& entry : co_await entries()) {
+  for (const Json& entry : listed) {
     if (!is_own(entry)) {
       others.push_back(entry);
     } else if (!is_at(entry, settings_.members.at(settings_.name))) {

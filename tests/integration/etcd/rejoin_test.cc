@@ -61,6 +61,22 @@ TEST(Supervisor, AMemberThatDiedWhileRejoiningDoesNotBlockTheOthers) {
   });
 }
 
+// Its seat has no name, and an address that nobody knows any more.
+TEST(Supervisor, AMemberThatDiedWhileRejoiningIsReplacedAtAnotherAddress) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.put("key", "kept");
+    co_await die_as_a_learner(cluster, 2);
+    cluster.replace_machine(2);
+    for (const int member : {0, 1}) cluster.kill(member);
+    for (const int member : {0, 1, 2}) cluster.start(member);
+    co_await cluster.healthy(3);
+    EXPECT_EQ((co_await members_of(cluster)).size(), 3);
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
+  });
+}
+
 Task<size_t> voters_of(StoreCluster& cluster) {
   const Json members = co_await members_of(cluster);
   co_return std::ranges::count_if(members, [](auto& each) { return !each.contains("isLearner"); });

@@ -5,7 +5,7 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | refusal | decided in | the dry run |
 |---|---|---|
 | a manager, a device of the host, snapshots, `cache=unsafe`, a missing guard | `ledger::why_it_must_stay` | reads the same record |
-| asleep, crashed, saved once, inactive disks, a replaced or exchanged image, a shared TPM | `Domain::why_unmovable` | calls it |
+| asleep, crashed, paused by a disk's error, saved once, inactive disks, a replaced or exchanged image, a shared TPM | `Domain::why_unmovable` | calls it |
 | a pause that cannot fit | `PauseForecast` | has it made |
 | no room, no libvirt, a full or failed vault disk | the plan, `Moves::receive` | makes the same plan |
 | machine, CPU, networks, secrets, storage, a namesake, a UUID that is defined there, an access that is not allowed | needs, `checked_xml` | asks the same needs |

@@ -43,7 +43,7 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
   A path that has gone while QEMU has it open is [refused](bugs/replaced-image-is-swapped-in.md).
 - **A disk on `localhost`, or of vhost-user, is swapped for the destination's.** Both are obstacles (`Description.NamesADiskThatItsOwnHostServes`).
 - **The source's cached writes of a `cache=unsafe` disk later overwrite the guest's, and a `shareable` disk is cached on two hosts.** [Both are refused](bugs/cache-unsafe-loses-writes-in-a-move.md), so neither is moved.
-- **A domain that an I/O error has paused arrives as if its user had suspended it.** It loses no write: the failed request is in the device state, and is repeated when the guest resumes. But `virsh domblkerror` is empty at the destination.
+- **A domain that an I/O error has paused arrives as if its user had suspended it.** It lost no write, but [the list and the alert were wrong](bugs/disk-error-becomes-a-suspension.md). It is now refused.
 - **A snapshot that is made in a move is left behind.** libvirt's Begin refuses a domain that has one, and none can be made in the job that follows. For other obstacles, such as checkpoints that are too large, the source looks before it sends the root (`test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed`).
 - **A full SPICE channel, or a `unix` channel that is connected at the destination, is "repaired" and hangs.** Nothing is repaired after the load any more. A page that loading changes aborts the move, whatever has changed it,
   and the source's search for a waiting buffer covers every kind of channel but `unix`. Neither kind was run.

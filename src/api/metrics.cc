@@ -168,12 +168,17 @@ void add_drain(Metrics& metrics, const Drain& drain) {
 // The open drains, the latest, and those that ended after it began, so that their last values are
 // scraped too. Of an older drain, only the pauses, if a source may have told of one since.
 void add_drains(Metrics& metrics, const DrainList& list, const control::Records& records) {
+  constexpr Duration kKeptFor = 5min;
   for (const Drain& drain : list.drains()) {
     const Drain& latest = *list.drains().rbegin();
     const bool overlaps =
         drain.started_unix_ms() <= latest.started_unix_ms() &&
         drain.started_unix_ms() + 1e3 * drain.elapsed_seconds() > latest.started_unix_ms();
-    if (drain.state() != proto::DrainRecord::FINISHED || &drain == &latest || overlaps) {
+    // A script may begin the next drain before the end of this one has been scraped.
+    const bool is_recent =
+        drain.started_unix_ms() + 1e3 * drain.elapsed_seconds() > unix_ms() - kKeptFor / 1ms;
+    if (drain.state() != proto::DrainRecord::FINISHED || &drain == &latest || overlaps ||
+        is_recent) {
       add_drain(metrics, drain);
     } else if (control::has_news_since_start_of(records, drain.id(), latest.id())) {
       add_pauses(metrics, drain);

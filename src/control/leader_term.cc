@@ -33,6 +33,8 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     record.set_drain(event->drain);
     record.set_text(event->text);
     record.set_by_host(event->by_host);
+    record.set_request_id(event->request_id);
+    record.set_guests(event->guests);
     records_.events.put(transaction, event_name(last_event_), 0, record);
   }
   // The store may commit events in another order than that of their numbers.

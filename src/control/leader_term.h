@@ -9,6 +9,8 @@ struct Event {
   std::string actor = "coordinator";
   std::string kind, subject, drain, text;  // as in proto::EventRecord
   bool by_host = false;
+  uint64_t request_id = 0;
+  uint32_t guests = 0;
 };
 
 // The kinds of event that a drain's report counts.

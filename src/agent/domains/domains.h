@@ -68,6 +68,7 @@ class Domains {
   LocalGuests& guests_;
   DomainNotes notes_;
   Libvirt libvirt_;
+  std::map<std::string, Semaphore> labelling_;  // by UUID
   DomainNotices notices_;
   UnlistedDomains unlisted_;
   DomainReconciler reconciler_;

@@ -117,9 +117,10 @@ void dry_run(Invocation& invocation, const api::DrainRequest& request, const Rep
 }
 
 void start(Invocation& invocation, const Options& options) {
-  const api::DrainRequest request = request_for(options);
+  api::DrainRequest request = request_for(options);
   const ReportFile report = open_report(options);
   if (options.dry_run) return dry_run(invocation, request, report);
+  request.set_request_id(random_id());
   const auto drain = invocation.client().call<api::Drain>(
       "POST /v1/drains", request, options.deadline ? kPlanning : Client::Waits());
   if (options.detach) return invocation.show(to_json(drain), headline(drain));

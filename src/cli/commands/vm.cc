@@ -170,6 +170,7 @@ void prune(Invocation& invocation, const Options& options) {
   api::PruneImages request;
   request.mutable_guests()->Add(options.names.begin(), options.names.end());
   request.set_all(options.all);
+  request.set_request_id(random_id());
   if (options.older_than) {
     request.set_older_than_seconds(to_seconds(parse_duration(*options.older_than)));
   }

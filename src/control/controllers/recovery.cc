@@ -333,7 +333,16 @@ Recovery::Again Recovery::await_new_host(const std::string& name, const proto::G
   const DomainSearch::Result* found = search_.find(guest, *since);
   if (found == nullptr) return kLookAgain;
   const auto can_take_up = [&](const auto& host) { return cluster_.libvirt.has_libvirt(host); };
-  if (std::ranges::any_of(found->running, can_take_up)) return kLookAgain;
+  // After `virsh migrate --dname` that host has taken it up under another name.
+  const auto will_take_up = [&](const std::string& host) {
+    return can_take_up(host) &&
+           std::ranges::none_of(cluster_.ledger.guests_of(host), [&](const std::string& other) {
+             const proto::GuestRecord& record = *cluster_.ledger.guests.find(other);
+             return record.owner() == host && record.state() == proto::GuestRecord::RUNNING &&
+                    record.definition().libvirt().uuid() == guest.definition().libvirt().uuid();
+           });
+  };
+  if (std::ranges::any_of(found->running, will_take_up)) return kLookAgain;
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
     if (!found->running.empty() || !can_take_up(host) || host == guest.owner()) continue;
     if (found->answered->contains(host)) continue;

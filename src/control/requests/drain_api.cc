@@ -122,6 +122,12 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  if (const auto* earlier = ledger_.drains.find(drain.gang().id())) {
+    if (!std::ranges::equal(earlier->places(), drain.places()))
+      throw Error(Error::kConflict, "that request_id has started drain {}", drain.gang().id());
+    co_await term.until([&] { return reconciler->has_taken_up(drain.gang().id()); }, 1s);
+    co_return co_await confirmed_progress(drain.gang().id());
+  }
   const Time asked = now();
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
@@ -178,6 +184,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
 Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
+  request.clear_request_id();  // a plan never has the id of a drain
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   const Time asked = now();

@@ -40,7 +40,8 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
       request.has_max_pause_us() ? request.max_pause_us() : to_microseconds(kDefaultPause);
   check_max_pause(pause);
   proto::Gang gang;
-  gang.set_id(fmt::format("d-{:010x}", random_id() >> 24));
+  const uint64_t number = request.request_id() != 0 ? request.request_id() : random_id();
+  gang.set_id(fmt::format("d-{:010x}", number % (uint64_t{1} << 40)));
   gang.set_secret(random_id());
   gang.set_dedup(request.dedup());
   gang.set_verify_full(request.verify_full());

@@ -116,6 +116,7 @@ Task<> change_each(
           event.subject =
               changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
           event.text = listed(changed);
+          if (event.request_id != 0) event.guests = changed.size();
           return event;
         },
         held);
@@ -486,9 +487,14 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   // So that a refusal leaves the earlier batches alone too.
   for (const auto& name : names) prune(name, ledger_.guests.find(name));
   pruned.clear();
-  co_await change_each(cluster, names, {.actor = actor, .kind = "prune"}, prune);
+  co_await change_each(
+      cluster, names, {.actor = actor, .kind = "prune", .request_id = request.request_id()}, prune);
   api::Pruned reply;
-  reply.set_images(pruned.size());
+  size_t by_repeats = 0;  // this one too
+  for (const auto& [name, event] : cluster.records.events.all()) {
+    if (event.record.request_id() == request.request_id()) by_repeats += event.record.guests();
+  }
+  reply.set_images(std::max(pruned.size(), by_repeats));
   if (!of_unknown_age.empty()) reply.set_of_unknown_age(of_unknown_age.size());
   co_return reply;
 }

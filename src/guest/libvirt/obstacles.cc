@@ -1,6 +1,7 @@
 #include "guest/libvirt/obstacles.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -132,8 +133,15 @@ void await_end_of_job(const std::string& name, Duration limit) {
     std::this_thread::sleep_for(2ms);
 }
 
+// libvirt escapes the name as for XML in this file's name, and in no other.
+Path pid_file_of(const std::string& name) {
+  const std::string escaped = absl::StrReplaceAll(
+      name, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&apos;"}});
+  return Path(kStateDirectory) / (escaped + ".pid");
+}
+
 Process find_process(const proto::LibvirtDomain& domain) {
-  const pid_t pid = std::atoi(read_file(Path(kStateDirectory) / (domain.name() + ".pid")).c_str());
+  const pid_t pid = std::atoi(read_file(pid_file_of(domain.name())).c_str());
   const std::optional<Process> process = Process::open(pid);
   // Another host chose the name and the UUID, and a neighbour's disk may be named by that UUID.
   const std::string option = fmt::format("{0}-uuid{0}{1}{0}", '\0', domain.uuid());

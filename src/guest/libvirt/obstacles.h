@@ -24,6 +24,7 @@ std::string why_channel_is_stuck(const std::string& live_xml, const Process& qem
 bool has_lasting_job(const std::string& name);
 void await_end_of_job(const std::string& name, Duration limit);  // or the end of the domain
 
+Path pid_file_of(const std::string& name);
 Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it asks no libvirtd
 
 // As the calls of DomainHost. They ask no libvirtd.

@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/neighbours.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/obstacles.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -49,7 +50,7 @@ void check_followed_files(virConnectPtr connection, const DomainHandle& domain,
   }
   const pugi::xml_node root = live.child("domain");
   refuse_others_bases(connection, root.child_value("uuid"), root, allowed);
-  const Path pid_file = fmt::format("/run/libvirt/qemu/{}.pid", virDomainGetName(domain.get()));
+  const Path pid_file = pid_file_of(virDomainGetName(domain.get()));
   const Path process = fmt::format("/proc/{}", std::atoi(read_file(pid_file).c_str()));
   std::error_code gone;
   for (const Path& open : fs::directory_iterator(process / "fd")) {

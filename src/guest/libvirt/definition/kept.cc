@@ -10,6 +10,7 @@
 #include "guest/libvirt/definition/moved_disks.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/hold.h"
+#include "guest/libvirt/obstacles.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -149,7 +150,7 @@ std::map<std::string, std::string> files_of_tpm(const Path& state) {
 // Those that were made since the domain's QEMU started are the guest's own, and no definition's.
 std::vector<Checkpoint> earlier_checkpoints_of(const DomainHandle& domain) {
   std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
-  const Path pid_file = Path(kStates) / fmt::format("{}.pid", virDomainGetName(domain.get()));
+  const Path pid_file = pid_file_of(virDomainGetName(domain.get()));
   struct stat started{};
   if (check(virDomainIsActive(domain.get())) == 0 || ::stat(pid_file.c_str(), &started) != 0)
     return checkpoints;

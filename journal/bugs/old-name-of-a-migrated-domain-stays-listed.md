@@ -1,0 +1,8 @@
+# After `virsh migrate --dname`, the old name stays in the list
+Cause: answers. State: fixed.
+
+**Found by.** An independent tester of the core and of libvirt's domains.
+**How it showed.** The old record stayed `stopped` for good, and a drain of its empty host gave up.
+**What caused it.** The record waited for the new host to take it up. That host had made another record, under the new name.
+**The fix.** The wait ends once that host has a running guest with the same UUID.
+**The test.** `tests/defects/answers/old_name_of_a_migrated_domain_stays_listed.py`

@@ -303,3 +303,41 @@ Both excuses have tests of their near misses. `fleets` 9603 was stopped after fo
 | held | 72 | A1 A3 A4 A6 A7 A11 A12 B2 C1 C2 C3 C4 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D4 D5 D6 E2 E4 E5 E7 E8 E9 E10 E12 E13 E14 E15 E16 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 F12 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I5 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
 
 "Held" speaks only of these records. The README's known issues also break C4 (a pull backup) and E10 (the dry run), but their scripts do not name those promises.
+
+## The seventh check, of commit `c4ede9e8`
+
+A seventh independent checker ran `tests/checker/promises run 10711 --jobs 3`, at loads of up to 265 on 32 cores. It took 41 minutes. It added the runs `upsets` and `upset-domains` (seeds 10712 to 10714):
+SIGTERM, one process of a control host alone, connections that are reset, links that lose packets or only the large ones, and cuts within a pause.
+In all: 115521 requests, 195 drains, 514 faults, 1460 commits. No record showed a wrong byte, a doubled guest, a changed outcome, a false "safe" or a passed cap.
+
+**Other work filled the machine's disk for a few minutes.** That spoiled `requests`, which was made again, and the last rounds of `control`, `disks` and `upset-domains`.
+Those three rounds were played again with seed 10713, and had no objection. The accident also showed both new bugs. Scripts then showed each without it.
+
+| round | what happened | promises |
+|---|---|---|
+| `bad_links`, as the disk filled | **New:** a destination's libvirt could not save the definition of a domain that had arrived, and forgot that it ran. Gangway defined it again as shut off, and committed. Its QEMU ran on, out of anybody's control. In a script, `virsh start` then ran it twice | H1, H3, F2, A5 |
+| the same | **New:** a domain that an error of its disk had paused was moved, and was then listed as suspended by its user, on which no alert fires | F2 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `hooks` | A `virsh migrate` whose libvirtd was killed left an empty QEMU, to which the rules object. That is [libvirt's](suspicions.md). A drain waited for it for over 5 minutes, while it moved the domains that their owners kept migrating back | H1, H2, H3, B4, B1 |
+| `severed_links`, `hung_destination`, `bad_links` | The full disk made the hosts' disks fail for good, so replicas stayed missing. One move could not commit, and the rules took its arrival for a restore. One domain's QEMU ended, perhaps because the witness could not write its log | A4, A6, A7, B5, C5, C6, E6 |
+| `blackout` | **The rule was wrong.** A source lost power just after a handover. The rule read the source's `stats`, and the report has that pause in `known_pause_us`. It now reads that, with the same limits | E11 |
+
+The checker itself had these gaps. The rules object to each lie that was written for them.
+
+- **The rule of C3 could hardly fail.** Every round allowed 5 s, which is longer than the timeouts that end a move, and it looked only at committed moves. It now takes each drain's own limit, and looks at pauses that were taken back.
+  A cut between hosts for guests no longer excuses it. In `cuts_in_pauses` six guests ran on after 0.38 to 0.43 s, under a limit of 0.5 s. Seed 10713 had a draft of that round, whose cuts came too late.
+- Only the campaigns compared the count of resends with the logs of arrivals, or held a destination's uplink to a drain's own cap.
+- No rule held restarts against cordons. Two missing hashes would have passed as equal.
+- A daemon that ends with 0 after a round's SIGTERM is no crash. That excuse has tests of its near misses.
+- Not mended: no round fills a host's root disk or the guests' storage, and no rule holds the 10 s of E5.
+
+The scripts of the known issues were run too, all but the slow `restart_reads_the_store_past_the_cap`. 23 of 25 showed their defects at once, and the one of the wrong probe did at a second try.
+`commit_into_a_base_keeps_a_domain_down` once waited in vain for either a restart or its usual reason, which is not explained. It showed in four more tries.
+
+| verdict | count | promises |
+|---|---|---|
+| broken, by a bug | 4 | F2 H1 H2 H3 |
+| broken (script) | 17 | A2 A5 A7 A8 A9 A10 B3 B4 C2 C4 D4 E11 H4 H5 H9 I2 I5. I2 has no round |
+| objected to only for the full disk or libvirt's empty QEMU, and otherwise held | 7 | A4 A6 B1 B5 C5 C6 E6 |
+| not exercised | 1 | A13 |
+| held | 67 | A1 A3 A11 A12 B2 C1 C3 C7 C8 C9 C10 C11 D1 D2 D3 D5 D6 E1 E2 E3 E4 E5 E7 E8 E9 E10 E12 E13 E14 E15 E16 F1 F3 F4 F5 F6 F7 F8 F9 F10 F11 F12 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |

@@ -2,6 +2,7 @@
 
 import pytest
 
+from verdicts.rules.answers import was_stopped
 from verdicts.rules.domains import is_kept
 from verdicts.rules.lives import domains_boot_only_with_cause, running_domains_are_listed
 from verdicts.story import Bag, Story
@@ -88,3 +89,18 @@ def is_excused(
 )
 def test_only_a_late_change_excuses_a_kept_definition(near_miss):
     assert is_excused() and not is_excused(**near_miss)
+
+
+@pytest.mark.parametrize(
+    "do, host, status, at, excused",
+    [
+        ("stop", A, 0, 42, True),
+        ("stop", A, -6, 42, False),
+        ("stop", A, 0, 50, False),
+        ("stop", B, 0, 42, False),
+        ("pause", A, 0, 42, False),
+    ],
+)
+def test_only_a_clean_end_after_sigterm_is_no_crash(do, host, status, at, excused):
+    end = dict(ns=at * 10**9, host=A, status=status)
+    assert was_stopped(story([], faults=[(do, host)]), end) == excused

@@ -237,7 +237,7 @@ def pauses_are_not_listed(r):
     assert arrivals(r)
     for call in calls(r, "report"):
         for move in call["reply"]["moves"]:
-            move.pop("stats", None)
+            move["known_pause_us"] = 0
 
 
 @lie("E1")
@@ -368,6 +368,60 @@ def every_host_is_always_live(r):
     for call in calls(r, "status"):
         for each in call["reply"]["hosts"] + call["reply"]["store"]:
             each.update(live=True, healthy=True)
+
+
+@lie("A1")
+def no_hash_is_logged(r):
+    assert arrivals(r)
+    for lines in r["logs"].values():
+        for line in lines:
+            line["sha256"] = None
+
+
+@lie("A9")
+def resends_are_not_counted(r):
+    for gang in r["gangs"] or [{}]:
+        gang["twice"] += 10**5
+        gang["kept_twice"] = 10**5
+
+
+@lie("A10")
+def a_destination_takes_more_than_the_drains_cap(r):
+    assert any(call["args"]["cap"] < r["cap"] for call in calls(r, "drain")) and r["members"]
+    for uplink, seconds in r["uplinks"].items():
+        for second in seconds if uplink.endswith(" in") else ():
+            second[1] = r["cap"] / 8
+
+
+@lie("E3")
+def guests_are_restarted_on_a_drained_host(r):
+    story = Story(r)
+    assert r["members"] and story.restarts
+    places = dict(places=["c1"], on=True)
+    r["calls"].append(calls(r, "cordon")[0] | dict(args=places, begin=0, end=1))
+    r["racks"]["c1-h01"] = "c1"
+    for call in calls(r, "events"):
+        for event in call["reply"]["events"]:
+            if event["kind"] in ("restored", "rebooted"):
+                event["text"] = "on c1-h01, falsely"
+
+
+@lie("C3")
+def a_cut_between_racks_prolongs_a_pause(r):
+    cuts = next(each for each in r["rounds"] if each["theme"] == "cuts_in_pauses")
+    lines = next(
+        lines[n:]
+        for lines in r["logs"].values()
+        for n, line in enumerate(lines)
+        if cuts["begin"] < line["monotonic_ns"] / 1e9 < cuts["end"]
+        and (line["event"], line.get("loaded"), line.get("quiet")) == ("resume", False, None)
+    )
+    lines[0]["monotonic_ns"] += 2 * 10**9
+
+
+@lie("F12")
+def a_stopped_daemon_ends_badly(r):
+    next(e for e in r["lab"] if e["event"] == "crashed")["status"] = -6
 
 
 def main(record):

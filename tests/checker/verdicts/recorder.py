@@ -68,7 +68,7 @@ class Recorder(Client):
             os.close(descriptor)
             fault["end"] = now()
 
-    def sever(self, ones, others, seconds):
+    def sever(self, ones, others, seconds, then=lambda: None):
         """These hosts and those cannot reach each other. All else can."""
         table = f"ip sever{next(self.numbers)}"
         addresses = (
@@ -89,6 +89,7 @@ class Recorder(Client):
             fault := dict(do="severed", hosts=ones + others, begin=now(), end=None)
         )
         nft(f"table {table} {{ chain arriving {{ type filter hook input priority 0; {drops} }}; }}")
+        then()
         time.sleep(seconds)
         nft(f"delete table {table}")
         fault["end"] = now()
@@ -282,7 +283,7 @@ class Recorder(Client):
         layout, r = self.lab.layout, self.r
         r["end"], r["logs"], r["lab"] = now(), self.logs(), read_lines(layout.events)
         r["crashed"] = [str(d.args[-1]) for d in self.daemons if d.poll() is not None]
-        seen, gangs = set(), {}
+        seen, kept, gangs = set(), set(), {}
         batches = [
             batch
             for host, rack in r["racks"].items()
@@ -290,7 +291,7 @@ class Recorder(Client):
         ]
         for batch in sorted(batches, key=lambda batch: batch.ns):
             gang = gangs.setdefault(
-                batch.gang, dict(begin=batch.ns / 1e9, pages=0, twice=0, zero=0)
+                batch.gang, dict(begin=batch.ns / 1e9, pages=0, twice=0, kept_twice=0, zero=0)
             )
             gang["end"] = batch.ns / 1e9
             for at in range(0, len(batch.names), 8):
@@ -299,6 +300,9 @@ class Recorder(Client):
                 gang["twice"] += key in seen
                 gang["zero"] += key[3] == arrivals.ZERO_PAGE
                 seen.add(key)
+                if batch.kept:
+                    gang["kept_twice"] += key in kept
+                    kept.add(key)
         r["gangs"] = list(gangs.values())
         # For each uplink: the most bytes that certainly crossed in one second, for the seconds that begin in each quarter.
         names = [

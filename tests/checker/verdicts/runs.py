@@ -14,6 +14,9 @@ from .fleets import Fleets
 from .intruders import Intruders
 from .operators import Operators
 from .sites import Sites
+from .upsets import UpsetDomains, UpsetGuests
+
+UPSETS = "orderly_stops reset_connections parts_of_control_hosts bad_links"
 
 # Each takes three to ten minutes.
 RUNS = {
@@ -54,6 +57,8 @@ RUNS = {
         "owners_alone drain_calmly lasting_outages drain_with_dead_daemons outages_in_drains"
         " drain_and_steer lasting_outages",
     ),
+    "upsets": (UpsetGuests, UPSETS + " cuts_in_pauses"),
+    "upset-domains": (UpsetDomains, UPSETS),
     "sites": (Sites, "hooks doctor_and_trials domains_that_must_stay"),
     "known-domains": (
         Sites,

@@ -5,9 +5,9 @@ took effect somewhere between its begin and its end, and a fault may have had an
 was undone.
 """
 
-from . import answers, domains, drains, guests, lives, operators, places, sights
+from . import answers, counts, domains, drains, guests, lives, operators, places, sights
 
-MODULES = answers, guests, places, drains, domains, lives, sights, operators
+MODULES = answers, guests, places, drains, domains, lives, sights, operators, counts
 RULES = [rule for module in MODULES for rule in module.RULES]
 
 

@@ -156,7 +156,16 @@ def events_stand(s):
                 yield "F8", call.end, f"{op} {call.args} was acknowledged, and has no event"
 
 
+def was_stopped(s, end):
+    """Whether that daemon ended with 0 because it was told to."""
+    at = end["ns"] / 1e9
+    return end["status"] == 0 and bool(s.struck(at, at, [end["host"]], ["stop"]))
+
+
 def answers_have_their_form(s):
+    for it in s.saw("stop"):
+        if not it.ended:
+            yield "F12", it.at, f"the {it.part} of {it.host} did not end in 30 s after SIGTERM"
     for call in itertools.chain(*s.calls.values()):
         if call.via != "cli" and call.status not in (None, 200) and call.op != "ready":
             if call.status not in (307, 400, 403, 404, 409, 500, 502, 503, 507) or not (
@@ -176,7 +185,7 @@ def answers_have_their_form(s):
             if drain["state"] == "FINISHED" and (call.status == 0) != drain["safe_to_switch_off"]:
                 yield "E4", call.end, f"{call.op} exited with {call.status}, and safe is {drain['safe_to_switch_off']}"
     for e in s.r["lab"]:
-        if e["event"] == "crashed":
+        if e["event"] == "crashed" and not was_stopped(s, e):
             yield "F12", e[
                 "ns"
             ] / 1e9, f"{e['program']} on {e['host']} ended by itself with {e['status']}"

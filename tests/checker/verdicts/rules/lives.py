@@ -4,7 +4,6 @@ from ..story import CONTROL, POWER
 from .drains import span
 from .operators import LIST_LAG
 
-MAX_PAUSE = 5  # seconds, as every round asks
 PAUSE_SLACK = 1  # seconds, for a busy machine and for the witness's hashes
 
 
@@ -92,12 +91,21 @@ def pauses(s):
                         yield move, it.born - move.paused
 
 
+def is_too_long(s, move, begin, end):
+    """A cut between hosts for guests is no excuse, since both ends still reach the store."""
+    limit = s.sightings[move.gang][-1][1]["max_pause_us"] / 1e6
+    faults = s.struck(begin - 5, end, [move.source, move.destination, *CONTROL])
+    return end - begin > limit + PAUSE_SLACK and all(
+        fault.do == "severed" and not set(fault.hosts) & set(CONTROL) for fault in faults
+    )
+
+
 def pauses_keep_their_limit_and_are_reported(s):
     for move, seconds in pauses(s):
-        ends, until = [move.source, move.destination, *CONTROL], move.paused + seconds
-        if seconds > MAX_PAUSE + PAUSE_SLACK and not s.struck(move.paused - 5, until, ends):
+        until = move.paused + seconds
+        if is_too_long(s, move, move.paused, until):
             yield "C3", until, f"{move.guest} was paused for {seconds:.1f} s"
-        reported = getattr(move, "stats", {}).get("pause_us", 0) / 1e6
+        reported = move.known_pause_us / 1e6  # a source that died has left no `stats`
         if not reported or seconds > reported + PAUSE_SLACK:
             text = f"{move.guest} was paused for {seconds:.2f} s, and the report says {reported} s"
             yield "E11", until, text

@@ -16,19 +16,32 @@ bool is_later(const proto::StoreMark& a, const proto::StoreMark& b) {
 proto::StoreMark latest_disputed(const ledger::Ledger& ledger) {
   proto::StoreMark latest;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
-    if (is_later(dispute.record.mark(), latest)) latest = dispute.record.mark();
+    const proto::StoreMark& mark = dispute.record.mark();
+    if (mark.hosts() != 0 && is_later(mark, latest)) latest = mark;
   }
   return latest;
 }
 
-// Whether a mark of another loss or restore has hosts that neither `latest` nor this store has.
-// It may be the later one: the store that counted more may have been given up for the one before.
+bool are_comparable(const proto::StoreMark& a, const proto::StoreMark& b) {
+  return a.losses() == b.losses() && a.accepted_in() == b.accepted_in();
+}
+
+// One later mark is not enough, since a host that has been taken over can claim any revision.
+bool is_outdated(const ledger::Ledger& ledger, const proto::StoreMark& mark) {
+  return std::ranges::count_if(ledger.disputes.all(), [&](const auto& entry) {
+           const proto::StoreMark& other = entry.second.record.mark();
+           return are_comparable(other, mark) && is_later(other, mark);
+         }) >= 2;
+}
+
+// Whether a mark that may be the latest has hosts that neither `latest` nor this store has. One of
+// another loss or restore may be: the store that counted more may have been given up for the one
+// before.
 bool has_rival(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
   const auto is_rival = [&](const proto::StoreMark& mark) {
-    const bool is_comparable =
-        mark.losses() == latest.losses() && mark.accepted_in() == latest.accepted_in();
-    return !is_comparable && mark.hosts() != 0 && mark.hosts() != latest.hosts() &&
-           mark.hosts() != ledger.hosts_digest();
+    return mark.hosts() != 0 && mark.hosts() != latest.hosts() &&
+           mark.hosts() != ledger.hosts_digest() &&
+           !(are_comparable(mark, latest) && is_outdated(ledger, mark));
   };
   const proto::StoreMark* awaited = ledger.former.find(kFormerStore);
   if (awaited != nullptr && (awaited->hosts() == kUnknownHosts || is_rival(*awaited))) return true;

@@ -12,7 +12,7 @@ Task<> mark_stale_starts(ClusterView& cluster, std::string host);
 // Notes which hosts the lost store had, and returns their digest, or 0 if no mark has one. It goes
 // by the latest mark of all acceptances, of any loss, which stays in kLatestMark. A host that
 // this store lacks may stand in any rack. So kFormerStore stays until the two sets are the same.
-// If marks of different losses leave in doubt which set that is, it stays until it is stopped.
+// If the marks leave in doubt which set that is, it stays until it is stopped.
 // kAcceptedAt has this store's own mark at the first acceptance for that loss.
 Task<uint64_t> await_former_hosts(ClusterView& cluster);
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event);

@@ -39,8 +39,9 @@ class AcceptedStoreTest : public CoordinatorTest {
     co_await put(ledger().disputes.key(host), record.SerializeAsString());
   }
   // The hosts then follow the store, which ends their disputes.
-  Task<> accept() {
+  Task<> accept(bool no_hosts_missing = false) {
     api::AcceptStore request;
+    request.set_no_hosts_missing(no_hosts_missing);
     request.set_store_id(fmt::format("{:016x}", ledger().lineage.latest().store()));
     const api::AcceptedStore accepted = co_await cluster_api().accept_store(request, "ada");
     for (const std::string& host : accepted.hosts()) {
@@ -147,6 +148,48 @@ TEST_F(AcceptedStoreTest, AMarkWithTheHighestCountDoesNotHideTheNextLoss) {
     co_await dispute("r9-h02", mark_with_one_more(9000));
     co_await accept();
     EXPECT_TRUE(waits());
+  });
+}
+
+// r9-h01 has been taken over, and says that the lost store had this one's hosts, or names none.
+TEST_F(AcceptedStoreTest, OneHostsHugeRevisionDoesNotOutrankTheOthers) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    for (const uint32_t losses : {0, 1}) {
+      proto::StoreMark hostile = mark_at(1'000'000'000), honest = mark_with_one_more(9000);
+      hostile.set_hosts(losses == 0 ? ledger().hosts_digest() : 0);
+      EXPECT_EQ(honest.losses(), losses);
+      co_await dispute("r9-h01", hostile);
+      co_await dispute("r9-h02", honest);
+      co_await accept();
+      EXPECT_TRUE(waits()) << losses;
+      co_await accept(/*no_hosts_missing=*/true);
+      EXPECT_FALSE(waits()) << losses;
+    }
+  });
+}
+
+TEST_F(AcceptedStoreTest, OneHostsHugeRevisionDoesNotEndTheWait) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    const proto::StoreMark hostile = mark_at(1'000'000'000);
+    co_await dispute("r9-h02", mark_with_one_more(9000));
+    co_await accept();
+    co_await dispute("r9-h01", hostile);
+    co_await accept();
+    EXPECT_TRUE(waits());
+  });
+}
+
+// r9-h03 has been off since before the set of hosts last changed.
+TEST_F(AcceptedStoreTest, TwoHostsOutrankAnOlderMark) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    co_await dispute("r9-h01", mark_at(9000));
+    co_await dispute("r9-h02", mark_at(9001));
+    co_await dispute("r9-h03", mark_with_one_more(8000));
+    co_await accept();
+    EXPECT_FALSE(waits());
   });
 }
 

@@ -18,6 +18,7 @@
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
 #include "guest/libvirt/hold.h"
+#include "guest/libvirt/migration/link_lock.h"
 #include "guest/libvirt/obstacles.h"
 #include "guest/process/procfs.h"
 
@@ -135,11 +136,11 @@ std::vector<Image> read_images(const Path& list) {
   return images;
 }
 
-// It stays if the image has lost its path, or is reached through it.
+// It stays if the image has lost its path, or is reached through it, or if a later move needs it.
 void remove_spare_link(const Image& image) {
   const auto owner = image.act_as_owner();
   if (!has_lost_its_path(image) && has_link(image) && !has_aside(image) &&
-      !is_reached_through_link(image))
+      !is_reached_through_link(image) && !is_link_locked(image.link))
     ::unlink(image.link.c_str());
 }
 
@@ -150,9 +151,10 @@ struct OwnImages::State {
   const std::string uuid;
   const Path status_file;
   const Process qemu;
-  std::mutex mutex;                    // for the list, and the next two
+  std::mutex mutex;                    // for the list, and the next three
   std::map<FileId, File> descriptors;  // they keep the images that have no link
-  std::set<FileId> put_back;           // by this daemon
+  std::vector<File> link_locks;
+  std::set<FileId> put_back;  // by this daemon
 
   std::vector<Image> read() const { return read_images(list); }
 
@@ -212,8 +214,8 @@ struct OwnImages::State {
     const bool is_in_place = !has_lost_its_path(image);
     const bool is_aside = has_aside(image), is_linked = has_link(image);
     if (is_in_place && !is_aside) {
-      if ((image.owns_link || is_guest_here) && is_linked && !is_reached_through_link(image))
-        ::unlink(image.link.c_str());
+      const bool is_spare = is_guest_here || (image.owns_link && !is_link_locked(image.link));
+      if (is_spare && is_linked && !is_reached_through_link(image)) ::unlink(image.link.c_str());
       return true;
     }
     Path other = is_aside ? image.aside() : Path(image.path);
@@ -280,6 +282,7 @@ void OwnImages::list(const std::vector<OpenDisk>& disks, bool makes_links) const
       const bool is_made = ::linkat(AT_FDCWD, image.path.c_str(), AT_FDCWD, image.link.c_str(),
                                     AT_SYMLINK_FOLLOW) == 0;
       if (is_made && !has_link(image)) ::unlink(image.link.c_str());
+      if (has_link(image)) state.link_locks.push_back(lock_link(image.link));
     }
     return true;
   });
@@ -300,6 +303,7 @@ bool OwnImages::put_back(bool is_saving) const {
 bool OwnImages::settle(bool is_guest_here) const {
   if (::access(state_->list.c_str(), F_OK) != 0) return true;
   return run([images = state_->read(), is_guest_here](State& state) {
+           state.link_locks.clear();
            bool are_own = true;
            for (const Image& image : images) are_own &= state.settle(image, is_guest_here);
            ::unlink((Path(kBesideLibvirt) / state.name_of_copy()).c_str());

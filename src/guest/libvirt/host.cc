@@ -88,7 +88,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     accesses.merge(needs);  // which have those of data files
     show_reach_of(accesses, own_host, libvirt);
     show_reach_of_state(own_host, libvirt);
-    const std::set<std::string> boot_needs = Needs::to_boot(live.first_child());
+    const std::set<std::string> boot_needs = host.to_boot(live.first_child());
     libvirt.mutable_boot_needs()->Add(boot_needs.begin(), boot_needs.end());
     add_foresight(connection, parse_xml(offered).first_child(), parse_xml(next).first_child(),
                   libvirt);

@@ -228,11 +228,14 @@ std::string with_chains(std::string_view offered_xml, std::string_view live_xml)
 }
 
 // libvirt reads no header over the network.
-void check_chains_end(pugi::xml_node domain) {
-  visit_layers(domain, [](pugi::xml_node layer, const std::string& name) {
-    const bool is_local = !!layer.child("source").select_node("@file|@dev");
-    const bool is_raw = format_of(layer) == "raw";
-    if (!is_local || is_raw || layer.child("backingStore")) return;
+void check_chains_end(virConnectPtr connection, pugi::xml_node domain) {
+  visit_layers(domain, [&](pugi::xml_node layer, const std::string& name) {
+    if (format_of(layer) == "raw" || layer.child("backingStore")) return;
+    const pugi::xml_node source = layer.child("source");
+    const bool is_local =
+        source.select_node("@file|@dev") ||
+        (source.attribute("volume") && !is_on_network(source, path_of_volume(connection, source)));
+    if (!is_local) return;
     throw Error(Error::kCorrupt, "its XML does not say whether {:.100} has a backing file", name);
   });
 }

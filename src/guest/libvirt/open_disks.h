@@ -41,6 +41,6 @@ void check_not_exchanged(const std::vector<OpenDisk>& disks, const Process& qemu
 // from the live XML, so that the destination checks them, and follows no image's header.
 std::string with_chains(std::string_view offered_xml, std::string_view live_xml);
 // Throws Error::kCorrupt if libvirt would follow the header of one of these disks.
-void check_chains_end(pugi::xml_node domain);
+void check_chains_end(virConnectPtr connection, pugi::xml_node domain);
 
 }  // namespace gangway::guest::libvirt

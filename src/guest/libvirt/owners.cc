@@ -90,9 +90,11 @@ std::vector<pugi::xml_node> unreadable_backing_files(virConnectPtr connection,
   for (const pugi::xpath_node& found :
        disk.select_nodes(".//backingStore/source[not(seclabel[@model='dac'])]")) {
     const pugi::xml_node source = found.node();
-    const char* path = source.attribute("file").as_string(source.attribute("dev").value());
+    const Path path = source.attribute("volume")
+                          ? path_of_volume(connection, source)
+                          : source.attribute("file").as_string(source.attribute("dev").value());
     struct stat status{};
-    if (::stat(path, &status) != 0) continue;
+    if (::stat(path.c_str(), &status) != 0) continue;
     // A device's node belongs to root in QEMU's own /dev.
     const bool is_readable = status.st_uid == top.st_uid || (status.st_mode & S_IROTH) != 0;
     if (!S_ISREG(status.st_mode) || !is_readable) unreadable.push_back(source);

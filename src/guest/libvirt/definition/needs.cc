@@ -55,6 +55,11 @@ void add_disk(const Path& path, bool written, Set& needs) {
       fmt::format("storage {} {}", storage_identity(storage).value_or("gone"), storage.string()));
 }
 
+std::string volume_need(const std::string& identity, pugi::xml_node source) {
+  return fmt::format("volume {} {}/{}", identity, source.attribute("pool").value(),
+                     source.attribute("volume").value());
+}
+
 std::string why_no_copy(const std::string& bytes, const Path& path) {
   std::error_code error;
   const uint64_t own = std::filesystem::file_size(path, error);
@@ -113,9 +118,7 @@ Set Needs::of(pugi::xml_node domain) {
       continue;
     }
     // Another host's pool of that name may be other storage.
-    needs.insert(fmt::format("volume {} {}/{}",
-                             written ? volume_identity(connection_, source) : "any",
-                             source.attribute("pool").value(), source.attribute("volume").value()));
+    needs.insert(volume_need(written ? volume_identity(connection_, source) : "any", source));
   }
   for (const auto& [path, written] : find_data_files(connection_, domain)) {
     add_disk(path, written, needs);
@@ -181,6 +184,8 @@ Set Needs::to_boot(pugi::xml_node domain) {
     const char* path = found.attribute().value();
     needs.insert(fmt::format("base {} {}", origin_of(path), path));
   }
+  for (const auto& found : domain.select_nodes("devices/disk//backingStore/source[@volume]"))
+    needs.insert(volume_need(volume_identity(connection_, found.node()), found.node()));
   return needs;
 }
 

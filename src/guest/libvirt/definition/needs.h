@@ -36,7 +36,7 @@ class Needs {
   // Adds what its persistent definition needs, as far as this host has that itself.
   void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);
   // What only a boot needs, since a move carries it in the device state, or compares it.
-  static std::set<std::string> to_boot(pugi::xml_node domain);
+  std::set<std::string> to_boot(pugi::xml_node domain);
   // Marks the needs that must not hold up a restart, which boots `next` with the files as they are.
   static void mark_those_of_moves(pugi::xml_node live, pugi::xml_node next,
                                   proto::LibvirtDomain& domain);

@@ -65,10 +65,8 @@ std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
   // A file that has this domain's name may be that of one which was renamed.
   for (const pugi::xpath_node& nvram : copy.select_nodes("os/nvram"))
     uses.insert("write " + pugi::xpath_query(".").evaluate_string(nvram));
-  for (const pugi::xpath_node& found :
-       domain.select_nodes("devices/disk//backingStore/source/@*[name()='file' or name()='dev']")) {
-    uses.insert(fmt::format("base {}", found.attribute().value()));
-  }
+  for (const Path& path : backing_files_of(connection, domain))
+    uses.insert("base " + path.string());
   return uses;
 }
 

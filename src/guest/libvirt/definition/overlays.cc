@@ -224,8 +224,7 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, pugi::xml
   const Known before = known[live.child_value("uuid")];
   lock.unlock();
   Known after{.written = written_disks(connection, live), .words = before.words};
-  for (const auto& file : live.select_nodes("devices/disk//backingStore/source/@file"))
-    after.backing.insert(file.attribute().value());
+  for (const Path& file : backing_files_of(connection, live)) after.backing.insert(file);
   // Only a commit leaves an overlay, and each is looked at once. Storage that the domain
   // has left may be switched off, and must not be touched.
   const auto was_backing = [&](const Path& disk) { return before.backing.contains(disk); };

@@ -87,6 +87,19 @@ Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
   return take(virStorageVolGetPath(volume.get()));
 }
 
+// Each attribute counts, whatever the type says, since the XML may be another host's.
+std::vector<Path> backing_files_of(virConnectPtr connection, pugi::xml_node domain) {
+  std::vector<Path> paths;
+  for (const pugi::xpath_node& found :
+       domain.select_nodes("devices/disk//backingStore/source/@*[name()='file' or name()='dev' or "
+                           "name()='volume']")) {
+    const bool is_volume = found.attribute().name() == std::string_view("volume");
+    paths.push_back(is_volume ? path_of_volume(connection, found.parent())
+                              : Path(found.attribute().value()));
+  }
+  return paths;
+}
+
 bool is_on_network(pugi::xml_node source, const Path& path) {
   return !path.is_absolute() || source.attribute("mode").value() == std::string_view("direct");
 }

@@ -21,6 +21,8 @@ std::optional<FileId> file_id(const Path& path);
 
 // `source` is a disk's, and names a pool and a volume of this host.
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source);
+// The path of each backing file of the domain's disks, also of one that is a pool's volume.
+std::vector<Path> backing_files_of(virConnectPtr connection, pugi::xml_node domain);
 // Whether QEMU reaches that volume by itself. `path` is path_of_volume()'s.
 bool is_on_network(pugi::xml_node source, const Path& path);
 // As storage_identity(). A volume on the network goes by its pool's servers, and by its name.

@@ -26,7 +26,11 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
   still fail the rest. The events then name what was done, and the command is safe to repeat.
 - **A repeated `gangway vm delete` exits with 2.** That is meant. "One that is gone already is no error" is the API's promise, and holds, so the command's own retries are safe. The command first checks
   its names, since a mistyped one would be reported as deleted while the guest runs on. It then changes nothing, and names the guest (`test_hosts_cordons_groups_and_a_racks_own_cap`).
-- The other three were real: [a drain that never began](bugs/questions-about-lost-domains-stall-a-drain.md), [the web page](bugs/web-page-hides-trouble.md), and
+- **If a source's daemon dies while it moves a suspended domain, the outage is reported as the move's pause.** It is: 10.1 s in a trial. That is meant. A pause is the time for which Gangway holds a guest, and its user cannot resume the domain in that time.
+  Every move of a suspended domain reports one. Only the report and the alert depend on that figure, and the domain stayed suspended at its source.
+- **A replaced control host publishes its settings while its successor rejoins.** It does, as a trial showed, since etcd lists the successor without a name until that has started. No answer becomes wrong. That member has no vote yet, so a drain that would take another was refused.
+  Afterwards only the successor writes the record. If it does not, the record names the old address, so the member [may stand in any rack](bugs/replaced-control-host-hides-its-successors-rack.md) (`AMemberWhoseRecordIsAnotherMachinesMayBeInAnyRack`).
+- Three others were real: [a drain that never began](bugs/questions-about-lost-domains-stall-a-drain.md), [the web page](bugs/web-page-hides-trouble.md), and
   [a member with a DNS name](bugs/member-with-a-dns-name-is-called-safe.md).
 ## The handover
 
@@ -53,6 +57,7 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **The check after the handover is left out after a full read, so a device's write to the paused guest goes unseen.** It is made after every pause.
 - **Another process writes to shared memory at the destination.** Such memory is read in full before the load, and again after it if the process has a second way in. A later write would reach the running guest just as well, with no move.
   The same holds for a bit that flips after its check. [guarantees.md](../docs/guarantees.md#1-byte-for-byte) names both.
+- Two others were real: [a snapshot of a pool's volume](bugs/backing-volume-keeps-a-domain-in-place.md), and [a list of links that an earlier move has left](bugs/earlier-source-removes-a-later-moves-link.md).
 
 ## A host that has been taken over
 
@@ -60,6 +65,8 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 - **After a CDATA section in `<nvram>`, root removes a path that was never checked.** The check and the removal both take all of the element's text.
 - **Long refusals make a drain's summary too large for the store.** Their number and their bytes are both bounded (`control/drain/progress.cc`).
 - **The control units can dump the vault's keys.** All three units have `LimitCORE=0`.
+- One other was real: [a mark with a huge revision](bugs/hostile-mark-outranks-honest-ones.md).
+
 ## The store and the vault
 
 - **A member that has rejoined from a snapshot has a log that the supervisors misread.** It does not: such members restart the store after a blackout, and one starts it alone with its last write (`MembersThatRejoinedFromASnapshotRestartTheStore`).
@@ -69,21 +76,13 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
   (`test_an_empty_store_costs_no_image_and_hosts_return_to_the_real_one`, `KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident`).
 - **The vault's 10 s for a hung disk include the wait for a thread.** A call waits only while 32 others are with the same disk, so the disk is 10 s behind either way. The verdict aborts moves and adds replicas, but deletes nothing.
   The same time, wait included, doubles the limit once that call has finished.
+- **A load shrinks its pages after any timeout, also a silent member's, and keeps them small.** In a trial, one silent member of three caused no timeout, and with two the load failed before its first page. Neither shrank the pages, so that takes a majority that is lost in the middle of a load.
+  It costs only time, and only once. On a busy machine, 50,000 records took 3 to 4 s in full pages, 5 s after one such timeout, and 16 to 17 s after two. The next load had full pages again.
+- **A host withdraws a whole replica for a moment if it finds damage in another log while it checks that one.** It does, since it counts losses for the whole disk, and vouches for nothing that it has not checked since. The record then has it in `wanted`.
+  So it keeps its frames, restores still ask it, and it counts as a replica that is on its way: the coordinator asks for another only if it is overdue, or if that host has no room. The next check fetches nothing (`DamageElsewhereCostsAWholeReplicaOnlyASecondCheck`; the rest is by reading).
 - **Only editing the store clears a broken promise, and a hostile host can report one.** It makes pauses read more, never less, and `--max-pause` still holds. The record names the host, and operations.md says when to remove it.
 
 ## The dry run
 
 - **Its brief migration job disturbs others.** 130 dry runs went beside backups, dumps, suspensions and a real drain. None of those failed, no move was aborted, and no dry run refused falsely.
   A `virsh suspend` in that very moment holds, but libvirt gives it the reason `migration`, so `vm list` says `paused` and not `suspended`.
-
-## Not yet tried
-
-These come from reading, by independent testers and by developers. None has been reproduced.
-
-- A hostile host's mark may outrank honest ones at an acceptance, by a huge revision.
-- A load of the store shrinks its pages after any timeout, also a silent member's, and keeps them small until a load has ended.
-- A replaced control host may still publish its settings while its successor is rejoining.
-- If a source dies while it moves a suspended domain, the outage may be reported as the move's pause.
-- A list of links that an earlier move has left in `/run/libvirt/gangway` may remove a later move's link.
-- A domain on a pool's volume could neither move nor be restarted after an external snapshot, unless `disk/backingStore[volume]` was allowed. That was seen once.
-- A host withdraws a whole replica for a moment if it finds damage in another log while it checks that one. That was seen in a test. It may cause a needless copy, and loses nothing.

@@ -125,6 +125,19 @@ TEST_F(HostileHolder, ThatServesADamagedFrameNoticesItButIsNotKeptChecking) {
   EXPECT_EQ(losses, 1);
 }
 
+// The count of losses is the whole disk's, so the first check cannot vouch for the replica.
+TEST_F(HostileHolder, DamageElsewhereCostsAWholeReplicaOnlyASecondCheck) {
+  writer_->stop();
+  RepairingReader first(hosts_[1].vault, hosts_[1].member, record(0), {});
+  first.on_read = [&] { hosts_[1].vault.note_damage(); };
+  EXPECT_THAT([&] { result_of(first.repair()); }, Fails(Error::kUnknown, "lost frames meanwhile"));
+  EXPECT_FALSE(first.is_lost());
+
+  record(0).clear_hosts();
+  record(0).add_wanted("b2");
+  result_of(RepairingReader(hosts_[1].vault, hosts_[1].member, record(0), {}).repair());
+}
+
 TEST_F(HostileHolder, CannotPassOffAnotherImagesManifest) {
   writer_->stop();
   log_on(0)->put({images_[0].manifest()}, result_of(log_on(0)->read({images_[1].manifest()})));

@@ -26,22 +26,30 @@ bool are_comparable(const proto::StoreMark& a, const proto::StoreMark& b) {
   return a.losses() == b.losses() && a.accepted_in() == b.accepted_in();
 }
 
-// One later mark is not enough, since a host that has been taken over can claim any revision.
-bool is_outdated(const ledger::Ledger& ledger, const proto::StoreMark& mark) {
-  return std::ranges::count_if(ledger.disputes.all(), [&](const auto& entry) {
-           const proto::StoreMark& other = entry.second.record.mark();
-           return are_comparable(other, mark) && is_later(other, mark);
-         }) >= 2;
+// The latest mark, of the same loss as `latest`, that two hosts have reached, now or at an earlier
+// acceptance. One is not enough, since a host that has been taken over can claim any revision.
+proto::StoreMark reached_by_two(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
+  std::vector<proto::StoreMark> marks;
+  for (const auto& [host, dispute] : ledger.disputes.all()) {
+    if (are_comparable(dispute.record.mark(), latest)) marks.push_back(dispute.record.mark());
+  }
+  std::ranges::sort(marks, is_later);
+  const proto::StoreMark second = marks.size() >= 2 ? marks[1] : proto::StoreMark();
+  const proto::StoreMark* known = ledger.former.find(ledger::kReachedByTwo);
+  const bool is_kept =
+      known != nullptr && are_comparable(*known, latest) && is_later(*known, second);
+  return is_kept ? *known : second;
 }
 
 // Whether a mark that may be the latest has hosts that neither `latest` nor this store has. One of
 // another loss or restore may be: the store that counted more may have been given up for the one
 // before.
 bool has_rival(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
+  const proto::StoreMark reached = reached_by_two(ledger, latest);
   const auto is_rival = [&](const proto::StoreMark& mark) {
     return mark.hosts() != 0 && mark.hosts() != latest.hosts() &&
            mark.hosts() != ledger.hosts_digest() &&
-           !(are_comparable(mark, latest) && is_outdated(ledger, mark));
+           !(are_comparable(mark, latest) && is_later(reached, mark));
   };
   const proto::StoreMark* awaited = ledger.former.find(kFormerStore);
   if (awaited != nullptr && (awaited->hosts() == kUnknownHosts || is_rival(*awaited))) return true;
@@ -94,6 +102,7 @@ Task<uint64_t> await_former_hosts(ClusterView& cluster) {
     const bool is_in_doubt = has_rival(cluster.ledger, latest);
     if (is_in_doubt) latest.set_hosts(kUnknownHosts);
     former.renew(transaction, kLatestMark, latest);
+    former.renew(transaction, ledger::kReachedByTwo, reached_by_two(cluster.ledger, latest));
     if (is_new_loss)
       former.renew(transaction, ledger::kAcceptedAt, cluster.ledger.lineage.latest());
     if (is_new_loss || is_in_doubt || latest.hosts() != hosts ||

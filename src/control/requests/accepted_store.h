@@ -13,6 +13,7 @@ Task<> mark_stale_starts(ClusterView& cluster, std::string host);
 // by the latest mark of all acceptances, of any loss, which stays in kLatestMark. A host that
 // this store lacks may stand in any rack. So kFormerStore stays until the two sets are the same.
 // If the marks leave in doubt which set that is, it stays until it is stopped.
+// A mark before kReachedByTwo leaves no doubt.
 // kAcceptedAt has this store's own mark at the first acceptance for that loss.
 Task<uint64_t> await_former_hosts(ClusterView& cluster);
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event);

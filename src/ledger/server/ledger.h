@@ -17,6 +17,7 @@ enum class Term : Revision {};
 
 constexpr std::string_view kFormerStore = "store";
 constexpr std::string_view kLatestMark = "latest";
+constexpr std::string_view kReachedByTwo = "reached";
 constexpr std::string_view kAcceptedAt = "accepted";
 
 // A move's name in Ledger::moves, logs and reports: its id as 16 hexadecimal digits.
@@ -55,7 +56,7 @@ class Ledger {
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
-  // Only kFormerStore, kLatestMark and kAcceptedAt: see control/requests/accepted_store.h.
+  // Only kFormerStore and the three keys after it: see control/requests/accepted_store.h.
   Table<proto::StoreMark> former{cache, "former"};
 
   // The guests whose records name a host in any way (see hosts_named_by()).

@@ -187,9 +187,12 @@ TEST_F(AcceptedStoreTest, TwoHostsOutrankAnOlderMark) {
     co_await add_hosts();
     co_await dispute("r9-h01", mark_at(9000));
     co_await dispute("r9-h02", mark_at(9001));
-    co_await dispute("r9-h03", mark_with_one_more(8000));
-    co_await accept();
-    EXPECT_FALSE(waits());
+    const proto::StoreMark older = mark_with_one_more(8000);
+    for (int acceptance = 0; acceptance < 3; ++acceptance) {  // the later ones have only its mark
+      co_await dispute("r9-h03", older);
+      co_await accept();
+      EXPECT_FALSE(waits()) << acceptance;
+    }
   });
 }
 

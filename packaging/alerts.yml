@@ -42,7 +42,11 @@ groups:
         annotations:
           summary: "{{ $labels.host }} is unreachable and owns guests, which wait until it is known to be off."
       - alert: GangwayGuestsDown
-        expr: gangway_guests{state=~"stopped|failed|paused"} > 0
+        # A start that fails and is tried again must not reset the timer.
+        expr: >-
+          gangway_guests{state=~"stopped|failed|paused"} > 0
+          or (max_over_time(gangway_guests{state="stopped"}[90s]) > 0
+              and ignoring(state) gangway_guests{state=~"booting|restoring"} > 0)
         for: 2m
         labels: {severity: critical}
         annotations:

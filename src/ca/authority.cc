@@ -108,6 +108,9 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
       continue;
     }
     check_name("an address", address);
+    // No DNS name is made of numbers alone.
+    if (address.find_first_not_of("0123456789.") == std::string::npos)
+      throw Error(Error::kInvalid, "\"{}\" is neither an IP address nor a DNS name", address);
     names.push_back("DNS:" + address);
   }
   return fmt::format("{}", fmt::join(names, ","));
@@ -177,17 +180,22 @@ Authority::Authority(Path directory)
       root_(load_signer(directory_, "ca")),
       control_(load_signer(directory_, "control-ca")) {}
 
-net::TlsFiles Authority::issue(const net::Identity& holder,
-                               const std::vector<std::string>& addresses, int days) const {
+void Authority::check(const net::Identity& holder, const std::vector<std::string>& addresses) {
   check_name("a certificate's holder", holder.name);
   if (holder.name == "ca" || holder.name == "control-ca" || holder.name == "revoked") {
     throw Error(Error::kInvalid, "the name \"{}\" is the authority's own", holder.name);
   }
+  if (holder.role == net::Identity::Role::kHost) check_name("a host's rack", holder.rack);
+  alternative_names(addresses);
+}
+
+net::TlsFiles Authority::issue(const net::Identity& holder,
+                               const std::vector<std::string>& addresses, int days) const {
+  check(holder, addresses);
   const uint64_t serial = random_id();
   const auto key = new_key();
   const auto certificate = new_certificate(key.get(), serial, days);
   if (holder.role == net::Identity::Role::kHost) {
-    check_name("a host's rack", holder.rack);
     add_to_subject(certificate.get(), NID_localityName, holder.rack);
   }
   add_to_subject(certificate.get(), NID_organizationalUnitName, net::name_of(holder.role));
@@ -213,11 +221,7 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
   return files;
 }
 
-size_t Authority::revoke(const std::string& name, Which which) const {
-  // The list is read and replaced, so revocations take turns. This file is never replaced.
-  const File turn = File::open(directory_ / "issued.txt", O_RDWR);
-  if (::flock(turn.descriptor(), LOCK_EX) != 0)
-    throw Error(Error::kFailed, "cannot lock issued.txt in {}", directory_.string());
+std::vector<uint64_t> Authority::serials_of(const std::string& name) const {
   std::vector<uint64_t> serials;
   std::istringstream issued(read_file(directory_ / "issued.txt"));
   std::string holder;
@@ -225,6 +229,15 @@ size_t Authority::revoke(const std::string& name, Which which) const {
     if (holder == name) serials.push_back(serial);
   }
   if (serials.empty()) throw Error(Error::kNotFound, "no certificate was issued to \"{}\"", name);
+  return serials;
+}
+
+size_t Authority::revoke(const std::string& name, Which which) const {
+  // The list is read and replaced, so revocations take turns. This file is never replaced.
+  const File turn = File::open(directory_ / "issued.txt", O_RDWR);
+  if (::flock(turn.descriptor(), LOCK_EX) != 0)
+    throw Error(Error::kFailed, "cannot lock issued.txt in {}", directory_.string());
+  std::vector<uint64_t> serials = serials_of(name);
   if (which == Which::kSuperseded) drop_current(serials, directory_ / "roles.txt");
 
   const auto list = read_pem(revocation_list(), PEM_read_bio_X509_CRL, X509_CRL_free);

@@ -31,9 +31,14 @@ class Authority {
   net::TlsFiles issue(const net::Identity& holder, const std::vector<std::string>& addresses = {},
                       int days = kDefaultDays) const;
 
+  // Throws what issue() would throw for these arguments, and changes nothing.
+  static void check(const net::Identity& holder, const std::vector<std::string>& addresses);
+
   enum class Which { kAll, kSuperseded };  // kSuperseded spares the latest
   // Adds a name's certificates to the revocation list, and says how many were not on it yet.
   size_t revoke(const std::string& name, Which which = Which::kAll) const;
+  // A name's serial numbers, oldest first. Throws Error::kNotFound if it has none.
+  std::vector<uint64_t> serials_of(const std::string& name) const;
 
   Path revocation_list() const { return directory_ / "revoked.pem"; }
 

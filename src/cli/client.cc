@@ -6,6 +6,7 @@
 #include "net/https.h"
 
 #include <netinet/tcp.h>
+#include <unistd.h>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/beast/http.hpp>
 
@@ -82,11 +83,15 @@ void Client::call(const std::string& route, const google::protobuf::Message& req
 uint64_t Client::download(const std::string& route, const File& file) {
   Exchange exchange{.route = route, .waits = {.reply = 2min}, .file = &file};
   run([&] { return persist(exchange); });
+  // A try that broke off may have written more, of an older image.
+  if (::ftruncate(file.descriptor(), static_cast<off_t>(exchange.length)) != 0)
+    throw Error(Error::kFailed, "writing the reply: {}", std::generic_category().message(errno));
   return exchange.length;
 }
 
 Task<> Client::persist(Exchange& exchange) {
-  const Time start = now();
+  Time start = now();
+  bool was_answered = false;
   std::vector<Miss> misses(addresses_.size());
   bool told = false;
   bool timed_out = false;
@@ -104,6 +109,8 @@ Task<> Client::persist(Exchange& exchange) {
       miss = miss_for(error.code());
       timed_out |= error.code() == boost::beast::error::timeout && is_connected;
     }
+    // A long reply that broke off was no wait for an answer. Only once, since it may always do so.
+    if (exchange.status == http::status::ok && !std::exchange(was_answered, true)) start = now();
     stream_.reset();
     current_ = (current_ + 1) % addresses_.size();
     if (tries % addresses_.size() != 0) continue;

@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <strings.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
@@ -92,6 +94,22 @@ static void refuse_empty_words(const std::vector<std::string_view>& words) {
   }
 }
 
+// A flag may have a value, as in `--dry-run=false`. CLI11 gives any word that it does not know to
+// std::stoll, which throws or reads a part of it.
+static void check_values_of_flags(CLI::App& command) {
+  const auto check = [](const std::string& value) -> std::string {
+    // CLI11 turns the value of a flag such as `--shared` into its opposite, 1 or -1.
+    for (const char* word : {"true", "false", "yes", "no", "on", "off", "1", "0", "-1"}) {
+      if (strcasecmp(value.c_str(), word) == 0) return "";
+    }
+    return fmt::format("\"{}\" is neither true nor false", printable(value));
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_max() == 0) option->check(check);
+  }
+  for (CLI::App* inner : command.get_subcommands(nullptr)) check_values_of_flags(*inner);
+}
+
 int run_command_line(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -113,6 +131,7 @@ int run_command_line(int argc, char** argv) {
   add_place_commands(app, invocation);
   add_vm_commands(app, invocation);
   add_certs_commands(app, invocation);
+  check_values_of_flags(app);
   app.footer(  // last, or the subcommands would inherit it
       "A maintenance window:\n"
       "  gangway doctor r07            whether every host has what a drain needs\n"

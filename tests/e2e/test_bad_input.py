@@ -6,6 +6,7 @@ import ssl
 
 import pytest
 from harness import execute, scenario, vms
+from https import Api
 
 
 def test_a_malformed_scenario(lab):
@@ -62,3 +63,14 @@ def test_a_peer_without_a_certificate_is_refused_everywhere(lab):
                     raise ConnectionError("closed without a word")
     lab.drain("r01")
     lab.audit()
+
+
+def test_the_api_takes_only_finite_numbers(lab):
+    lab.up(scenario(vms(count=1)))
+    api = Api(lab)
+    for number in ("NaN", "Infinity", "-Infinity"):
+        for route in ("POST /v1/plans", "POST /v1/drains"):
+            for field in ("cpu_cores", "deadline_seconds", "cap_bits_per_second", "max_pause_us"):
+                assert api.status(route, {"places": ["r01"], field: number}) == 400, (field, number)
+        assert api.status("POST /v1/images/prune", {"older_than_seconds": number}) == 400
+    assert api.json("GET /v1/drains")["drains"] == []

@@ -40,7 +40,7 @@ void issue(const Invocation& invocation, const Options& options) {
     throw Error(Error::kInvalid, "--rack is needed with --role host, and only with that");
   }
   const Authority authority(options.directory);
-  Json issued = Json::array();
+  std::vector<std::pair<std::string, std::vector<std::string>>> holders;
   for (const std::string& argument : options.names) {
     const auto [name, list] =
         std::pair<std::string, std::string>(absl::StrSplit(argument, absl::MaxSplits('=', 1)));
@@ -48,6 +48,11 @@ void issue(const Invocation& invocation, const Options& options) {
     if (role == Role::kControl && addresses.empty()) {
       throw Error(Error::kInvalid, "etcd needs a control host's address: write {}=IP", name);
     }
+    Authority::check({name, role, options.rack}, addresses);
+    holders.emplace_back(name, addresses);
+  }
+  Json issued = Json::array();
+  for (const auto& [name, addresses] : holders) {
     const auto files = authority.issue({name, role, options.rack}, addresses, options.days);
     issued.push_back({{"name", name}, {"certificate", files.certificate}, {"key", files.key}});
   }
@@ -57,6 +62,8 @@ void issue(const Invocation& invocation, const Options& options) {
 
 void revoke(const Invocation& invocation, const Options& options) {
   const Authority authority(options.directory);
+  // A mistyped name is refused before any other is revoked.
+  for (const std::string& name : options.names) authority.serials_of(name);
   size_t count = 0;
   for (const std::string& name : options.names) {
     count += authority.revoke(

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cmath>
+
 #include "base/names.h"
 #include "cli/command.h"
 #include "cli/drain_text.h"
@@ -39,12 +41,18 @@ struct Options {
 const std::map<std::string, proto::Gang::Dedup> kDedup = {
     {"rack", proto::Gang::RACK}, {"host", proto::Gang::HOST}, {"off", proto::Gang::OFF}};
 
+// JSON has no such numbers: they would be sent as null, which stands for the default.
+double finite_cores(double cores) {
+  if (!std::isfinite(cores)) throw Error(Error::kInvalid, "{} is not a number of cores", cores);
+  return cores;
+}
+
 api::DrainRequest request_for(const Options& options) {
   api::DrainRequest request;
   request.mutable_places()->Add(options.places.begin(), options.places.end());
   request.mutable_to()->Add(options.to.begin(), options.to.end());
   if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
-  if (options.cpu) request.set_cpu_cores(*options.cpu);
+  if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
   if (options.max_pause) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   }
@@ -161,7 +169,7 @@ auto update_drain(api::UpdateDrain::Action action) {
     api::UpdateDrain request;
     request.set_action(action);
     if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
-    if (options.cpu) request.set_cpu_cores(*options.cpu);
+    if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
     auto drain =
         client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
     if (action == api::UpdateDrain::CANCEL) {

@@ -93,6 +93,8 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
     throw Error(Error::kInvalid, "name from 1 to {} racks or hosts to drain", kMaxPlaces);
   }
   if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
+  if (std::isinf(request.deadline_seconds()))
+    throw Error(Error::kInvalid, "a deadline must be finite; leave it out to have none");
   proto::DrainRecord drain;
   drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "base/json.h"
@@ -54,8 +55,8 @@ void check_prune(const api::PruneImages& request) {
   if (is_limited == request.all()) {
     throw Error(Error::kInvalid, "say which images: either all, or those of some guests or ages");
   }
-  if (!(request.older_than_seconds() >= 0))
-    throw Error(Error::kInvalid, "an age cannot be negative");
+  if (!std::isfinite(request.older_than_seconds()) || request.older_than_seconds() < 0)
+    throw Error(Error::kInvalid, "an age cannot be negative, and must be finite");
 }
 
 std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {

@@ -1,0 +1,133 @@
+"""The command and the alerts, without a lab."""
+
+import http.server
+import json
+import ssl
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from harness import execute
+
+
+@pytest.fixture
+def pki(tmp_path):
+    execute("gangway", "certs", "init", tmp_path)
+    execute("gangway", "certs", "issue", tmp_path, "--role", "admin", "alice")
+    return tmp_path
+
+
+def client(pki, port=1, timeout="1ms"):
+    """The first arguments of a command. By default no coordinator answers it."""
+    (pki / "client.toml").write_text(
+        f'api = ["127.0.0.1:{port}"]\n'
+        '[tls]\nauthority = "ca.pem"\ncertificate = "alice.pem"\nkey = "alice.key"\n'
+    )
+    return "gangway", "--config", pki / "client.toml", "--timeout", timeout
+
+
+def contents(folder):
+    return {path.name: path.read_bytes() for path in folder.iterdir()}
+
+
+@pytest.mark.parametrize("cores", ["nan", "inf", "-inf", "1e999"])
+def test_cores_must_be_finite(pki, cores):
+    for command in (
+        ["drain", "r01", f"--cpu={cores}", "--dry-run"],
+        ["drain", "r01", f"--cpu={cores}"],
+        ["drains", "set-cpu", cores.lstrip("-")],
+    ):
+        assert "not a number of cores" in execute(*client(pki), *command, status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["group set web --separate-hosts", "group set web --no-separate-hosts"]
+    + ["vm label web --isolated", "vm label web --shared", "drain r01 --dry-run"],
+)
+def test_a_flag_is_true_or_false(pki, command):
+    *words, flag = (*client(pki), *command.split())
+    assert "neither true nor false" in execute(*words, flag + "=maybe", status=2).stderr
+    for value in ("", "=true", "=false", "=Yes", "=off", "=1", "=0"):
+        assert "no coordinator answered" in execute(*words, flag + value, status=1).stderr
+
+
+@pytest.mark.parametrize("bad", ["no/good=c2", "ca=c2", "c2", "c2=no/good"])
+def test_a_bad_name_has_nothing_issued(pki, bad):
+    before = contents(pki)
+    execute("gangway", "certs", "issue", pki, "--role", "control", "c1=127.0.0.1", bad, status=2)
+    assert contents(pki) == before
+
+
+def test_a_bad_name_has_nothing_revoked(pki):
+    before = contents(pki)
+    execute("gangway", "certs", "revoke", pki, "alice", "nobody", status=2)
+    assert contents(pki) == before
+
+
+def test_a_mistyped_ip_address_is_no_dns_name(pki):
+    issue = "gangway", "certs", "issue", pki, "--role", "control"
+    for address in ("10.0.0.300", "10.0.0", "10.0.0.1."):
+        assert address in execute(*issue, f"c1={address}", status=2).stderr
+    execute(*issue, "c1=10.0.0.30,::1,1st.example,c1")
+
+
+def test_an_export_that_has_outlasted_the_timeout_is_tried_again(pki):
+    execute("gangway", "certs", "issue", pki, "--role", "control", "c1=127.0.0.1")
+    bodies = [b"a part of a longer image", b"the image"]
+
+    class Coordinator(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = bodies.pop(0)
+            self.send_response(200)
+            self.send_header("Content-Length", 1000 if bodies else len(body))
+            self.end_headers()
+            self.wfile.write(body)
+            if bodies:
+                time.sleep(5.1)  # the timeout passes
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(pki / "c1.pem", pki / "c1.key")
+    with http.server.HTTPServer(("127.0.0.1", 0), Coordinator) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            execute(
+                *client(pki, server.server_port, "5s"), "vm", "export-image", "web", pki / "image"
+            )
+        finally:
+            server.shutdown()
+    assert (pki / "image").read_bytes() == b"the image"
+
+
+@pytest.mark.parametrize(
+    "states, fires",
+    [("sb" * 6, True), ("sbbb" * 3, True), ("s" * 12, True)]
+    + [("s" + "b" * 11, False), ("b" * 12, False), ("s" * 6 + "r" * 6, False)],
+)
+def test_the_alert_for_a_guest_whose_starts_fail(tmp_path, states, fires):
+    """Each letter is the guest's state at one scrape: stopped, booting or running."""
+    series = [
+        {
+            "series": f'gangway_guests{{state="{state}"}}',
+            "values": " ".join(str(int(letter == state[0])) for letter in states),
+        }
+        for state in ("stopped", "booting")
+    ]
+    alert = {
+        "exp_labels": {"severity": "critical", "state": "stopped"},
+        "exp_annotations": {"summary": "1 guests are stopped. See gangway vm list."},
+    }
+    expected = [
+        {"eval_time": moment, "alertname": "GangwayGuestsDown", "exp_alerts": [alert] * fires}
+        for moment in ("135s", "150s", "165s")
+    ]
+    document = {
+        "rule_files": [str(Path(__file__).resolve().parents[2] / "packaging/alerts.yml")],
+        "evaluation_interval": "15s",
+        "tests": [{"interval": "15s", "input_series": series, "alert_rule_test": expected}],
+    }
+    (tmp_path / "test.yml").write_text(json.dumps(document))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

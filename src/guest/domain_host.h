@@ -77,12 +77,18 @@ class DomainHost {
   // Only keeps those, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
   // empty text if the definition must be left to undefine().
   virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }
+  // As define(), for a domain that has never come from another host. If this host wrote `saved`,
+  // it may have whatever the domain had here.
+  virtual std::string define_native(const std::string& uuid, const proto::SavedDomain& saved) {
+    return define(uuid, saved);
+  }
 
   // Starts the domain paused, unless it is active. It changes no definition and no managed save.
   // kOwn is this host's definition if it has one, and else `saved`. It refuses `saved` if its disks
   // show that it is out of date, by an overlay or by a change mark of the instance `last_run`.
   // kNative is as kOwn, for a domain that has never come from another host.
-  enum class From { kOwn, kNative, kSaved };
+  // kSavedNative is as kSaved, for such a domain.
+  enum class From { kOwn, kNative, kSaved, kSavedNative };
   virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
                     uint64_t last_run) = 0;
   // Writes or removes a mark beside each disk. It tells other hosts that the instance has a newer

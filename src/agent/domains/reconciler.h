@@ -59,7 +59,7 @@ class DomainReconciler {
   // `has_begun`: an earlier try may have written the definition that is there.
   Task<> require_known_to_libvirt(std::string uuid);
   Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved,
-                            bool has_begun = false);
+                            bool has_begun = false, bool is_native = false);
   Task<bool> has_never_left(const guest::LocalGuest& held, const Record& record);
   Task<> destroy(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
   bool is_redefined(guest::DomainHost& host, const std::string& uuid,

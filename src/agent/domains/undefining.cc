@@ -84,7 +84,8 @@ Task<> DomainReconciler::require_known_to_libvirt(std::string uuid) {
 }
 
 Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
-                                            const proto::SavedDomain& saved, bool has_begun) {
+                                            const proto::SavedDomain& saved, bool has_begun,
+                                            bool is_native) {
   const std::string& uuid = record.definition().libvirt().uuid();
   // An arriving domain is transient until now, and others may have defined it meanwhile. Theirs is
   // the newer definition.
@@ -96,7 +97,7 @@ Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
   std::string kept;
   co_await libvirt_.run([&](DomainHost& host) {
     was_defined = was_vacant && host.complete(uuid, saved, has_begun);
-    if (!was_defined) kept = host.define(uuid, saved);
+    if (!was_defined) kept = is_native ? host.define_native(uuid, saved) : host.define(uuid, saved);
     is_disarmed = saved.autostart() && host.clear_autostart_above(uuid, room);
     // The ledger has yet to hear of theirs, so no stamp matches.
     const uint64_t stamp =

@@ -358,12 +358,13 @@ Task<> DomainWatcher::publish(std::shared_ptr<guest::LocalGuest> instance,
   if (names_it() && record->definition().libvirt().digest() != digest) {
     change.mutable_take_up()->set_previous_instance(record->instance());
     change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
-    // The store must hear even if this disk fails. Its definition is then the one that is booted.
+    // The store must hear even if this disk fails. It then counts nothing.
     const proto::LibvirtDomain& domain = record->definition().libvirt();
     const auto note_first = [&] {
       notes_.set_redefinitions(domain.uuid(), record->instance(), record->redefinitions() + 1);
     };
-    if (domain.manager().empty()) co_await try_await(blocking().run(note_first));
+    if (domain.manager().empty() && !co_await try_await(blocking().run(note_first)))
+      change.mutable_take_up()->set_is_noted(true);
     record = co_await ledger_.ask(std::move(change));
   }
   const bool has_it = record && record->owner() == ledger_.self().host &&

@@ -30,6 +30,23 @@ uint64_t stamp_of(const DomainHandle& domain) {
   return stamps_of(virDomainGetName(domain.get())).definition;
 }
 
+// For a domain that libvirt does not know. It is started first, and then defined.
+void check_may_make(const std::string& uuid, const std::string& xml,
+                    const proto::SavedDomain& saved) {
+  proto::LibvirtDomain named;
+  named.set_name(parse_xml(xml).child("domain").child_value("name"));
+  named.set_uuid(uuid);
+  if (has_process(named)) {
+    throw Error(Error::kConflict,
+                "its QEMU runs, but libvirt has forgotten it; restart libvirtd on this host");
+  }
+  try {
+    if (saved.persistent()) require_room_to_define(xml.size());
+  } catch (const Error& error) {
+    throw Error(Error::kFailed, "{}", error.what());  // so that another host is tried
+  }
+}
+
 bool is_in_transit(const DomainHandle& domain) {
   const DomainState found = state_of(domain.get());
   if (found.state != VIR_DOMAIN_PAUSED) return false;
@@ -199,6 +216,13 @@ class Host final : public DomainHost {
         });
   }
 
+  std::string define_native(const std::string& uuid, const proto::SavedDomain& saved) override {
+    if (saved.author() != name_) return define(uuid, saved);
+    return connection_.call("defining a domain", uuid, [=](virConnectPtr to) {
+      return replace_definition(to, uuid, saved.persistent() ? unpack_xml(saved) : "", saved);
+    });
+  }
+
   bool complete(const std::string& uuid, const proto::SavedDomain& saved,
                 bool may_be_own) override {
     return connection_.call("defining a domain", uuid, [=](virConnectPtr to) {
@@ -221,19 +245,21 @@ class Host final : public DomainHost {
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
             uint64_t last_run) override {
     // A transient domain has no definition here. What this host wrote as it last ran it is as good.
-    const bool is_own_xml = from == From::kNative && saved.author() == name_;
+    const bool is_own_xml =
+        (from == From::kNative || from == From::kSavedNative) && saved.author() == name_;
     connection_.call(
         "starting a domain", uuid, kStartTimeout,
         [=, allowed = allowed_for(saved)](virConnectPtr to) {
           const DomainHandle known = find_domain(to, uuid);
           if (known && check(virDomainIsActive(known.get())) != 0) return;
-          if (known && from != From::kSaved) {
+          if (known && (from == From::kOwn || from == From::kNative)) {
             check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
             remove_old_marks(to, saved, uuid, last_run);
             return remove_left_links(to, known);
           }
           const std::string xml = with_lasting_tpm(
               is_own_xml ? unpack_xml(saved) : checked_xml(to, unpack_xml(saved), uuid, allowed));
+          if (!known) check_may_make(uuid, xml, saved);
           const auto disks = written_disks(to, parse_xml(xml).first_child());
           refuse_covered_disks(disks, saved);
           refuse_outdated_overlays(to, parse_xml(xml).first_child(), saved);

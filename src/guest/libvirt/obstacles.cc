@@ -151,6 +151,14 @@ Process find_process(const proto::LibvirtDomain& domain) {
   throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
 }
 
+bool has_process(const proto::LibvirtDomain& domain) {
+  try {
+    return find_process(domain).is_alive();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 // libvirt writes the next phase into this file before it resumes the domain.
 bool awaits_migration(const std::string& name) {
   pugi::xml_document status;

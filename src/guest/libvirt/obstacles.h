@@ -26,6 +26,7 @@ void await_end_of_job(const std::string& name, Duration limit);  // or the end o
 
 Path pid_file_of(const std::string& name);
 Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it asks no libvirtd
+bool has_process(const proto::LibvirtDomain& domain);
 
 // As the calls of DomainHost. They ask no libvirtd.
 bool awaits_migration(const std::string& name);

@@ -7,6 +7,7 @@ A follower must get every event. With `control` the same changes are made by one
 import http.client
 import json
 import ssl
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,7 +24,8 @@ def client(lab):
     links = [http.client.HTTPSConnection(each, context=context) for each in config["api"]]
 
     def call(method, path, body=None):
-        for _ in range(100):
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
             links[0].request(
                 method, path, body and json.dumps(body), {"Content-Type": "application/json"}
             )

@@ -53,6 +53,7 @@ def case(lab, fleet):
         has_failed = lambda: any("No space left" in fleet.log(host) for host in (A, B, B2))
         wait_for(lambda: has_failed() or drain.poll() is not None)
         print("while full:", fleet.copies("web"), qemu_processes(lab, "web"))
+        was_early = has_failed() and drain.poll() == 0
         for file in fillers:
             file.unlink(missing_ok=True)
         print("the drain:", end_of(lab, drain))
@@ -73,7 +74,7 @@ def case(lab, fleet):
                 verdict += f"; after `virsh start` its QEMUs are {qemu_processes(lab, 'web')}"
             except Exception as error:
                 verdict += f"; `virsh start` failed: {error}"
-        return not right, verdict
+        return not right or was_early or drain.returncode != 0, verdict
 
 
 run(case)

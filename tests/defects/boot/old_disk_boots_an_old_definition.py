@@ -9,24 +9,22 @@ With `control` the host comes back with its disk as it was. With `empty` it has 
 import sys
 
 from common import ask
-from disk_jobs import counts, disk_xml, overlay_on, publish_label, sh, top_of, works, writer_image
+from disk_jobs import counts, disk_xml, overlay_on, publish_label, top_of, works, writer_image
+from old_disk import cut_power_and_go_back, save_disk
 from small import A, run, soon
 
 
 def case(lab, fleet):
     lab.set_probe("#!/bin/sh\nexit 1\n")  # it cannot tell, so the domain waits for its host
-    files = lab.layout.host(A)
-    disk = {"etc": files.libvirt / "etc", "lib": files.libvirt / "lib", "data": files.data_dir}
-    save = lambda: [sh("cp", "-aT", folder, lab.folder / f"old-{n}") for n, folder in disk.items()]
     if "empty" in sys.argv:
-        save()
+        save_disk(lab, A)
     base, overlay = writer_image(lab.layout.guests / "base.raw"), lab.layout.guests / "top.qcow2"
     domain = fleet.start(A, "db", devices=disk_xml(base))
     fleet.wait_until_listed({"db": A})
     publish_label(lab, "db", "before")
     assert works(domain)
     if "empty" not in sys.argv:
-        save()
+        save_disk(lab, A)
 
     overlay_on(domain, overlay)
     publish_label(lab, "db", "after")  # so the store has the overlay
@@ -34,17 +32,11 @@ def case(lab, fleet):
     print("confirmed writes:", counts(domain)[0])
     base_written = base.stat().st_mtime_ns
 
-    fleet.cut_power(A)
-    if "control" not in sys.argv:
-        for name, folder in disk.items():
-            sh("find", folder, "-mindepth", "1", "-delete")
-            sh("cp", "-aT", lab.folder / f"old-{name}", folder)
-        sh("sync", "-f", files.data_dir)
-    lab.command("undo")
+    cut_power_and_go_back(lab, fleet, A)
     running = lambda: [h for h, copy in fleet.copies("db").items() if copy.state == "running"]
     hosts = soon(running, 60)
     if not hosts:
-        return False, f"it is not started: {lab.vms().get('db')}"
+        return True, f"it is not started: {lab.vms().get('db')}"
     domain = fleet.domain(hosts[0], "db")
     assert works(domain)
     soon(lambda: lab.vms()["db"]["group"] == "before", 6)

@@ -5,36 +5,26 @@ With `control` the host comes back with its disk as it was.
 
 # Open: the host cannot tell which of the domain's two lives is the later one.
 
-import sys
-
 from common import ask, attempt
-from disk_jobs import disk_xml, publish_label, sh
+from disk_jobs import disk_xml, publish_label
 from harness import wait_for
+from old_disk import cut_power_and_go_back, save_disk
 from small import A, image, run, soon
 
 
 def case(lab, fleet):
     lab.set_probe("#!/bin/sh\nexit 1\n")  # it cannot tell, so the domain waits for its host
-    files = lab.layout.host(A)
-    disk = {"etc": files.libvirt / "etc", "lib": files.libvirt / "lib", "data": files.data_dir}
     volume = disk_xml(image(lab.layout.guests / "volume"))
     domain = fleet.start(A, "db", devices=volume, autostart=True)
     fleet.wait_until_listed({"db": A})
     publish_label(lab, "db", "db")
-    for name, folder in disk.items():
-        sh("cp", "-aT", folder, lab.folder / f"old-{name}")
+    save_disk(lab, A)
     domain.destroy()
     wait_for(lambda: not lab.vms())
     domain.create()
     fleet.wait_until_listed({"db": A})
 
-    fleet.cut_power(A)
-    if "control" not in sys.argv:
-        for name, folder in disk.items():
-            sh("find", folder, "-mindepth", "1", "-delete")
-            sh("cp", "-aT", lab.folder / f"old-{name}", folder)
-        sh("sync", "-f", files.data_dir)
-    lab.command("undo")
+    cut_power_and_go_back(lab, fleet, A)
     running = lambda: [h for h, copy in fleet.copies("db").items() if copy.state == "running"]
     hosts = soon(running, 70)
     print(fleet.copies("db"), lab.vms())

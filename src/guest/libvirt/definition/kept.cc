@@ -28,8 +28,8 @@ constexpr char kCopies[] = "/var/lib/libvirt/gangway";
 // The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
 constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;
 constexpr size_t kMaxCheckpointsXml = kMiB;
-constexpr size_t kSpareRoom = 256 * kKiB;  // for whatever else is written at the same time
-constexpr Duration kSnapshotWait = 3s;     // the caller then tries again
+constexpr size_t kSpareRoom = 64 * kKiB;  // for whatever else is written at the same time
+constexpr Duration kSnapshotWait = 3s;    // the caller then tries again
 
 // libvirt writes a new file each time, which also changes the file's directory.
 uint64_t stamp_of_file(const Path& file) {
@@ -217,7 +217,8 @@ void catch_up(virConnectPtr connection, const std::string& uuid, const DomainHan
   }
 }
 
-// If libvirt cannot write a running domain's first definition, it forgets that domain.
+}  // namespace
+
 void require_room_to_define(size_t xml_bytes) try {
   const Path directory = kDefinitions;  // libvirt makes it for its first domain
   File::open(fs::exists(directory) ? directory : directory.parent_path(), O_WRONLY | O_TMPFILE)
@@ -225,8 +226,6 @@ void require_room_to_define(size_t xml_bytes) try {
 } catch (const Error& error) {
   if (error.kind() == Error::kNoRoom) throw;  // any other may not be libvirt's too
 }
-
-}  // namespace
 
 DomainHost::Stamps stamps_of(const std::string& name) {
   const std::string file = name + ".xml";
@@ -298,7 +297,8 @@ std::string replace_definition(virConnectPtr connection, const std::string& uuid
   const std::string kept = domain ? set_aside(domain, uuid) : "";
   if (!xml.empty()) {
     const std::string wanted = with_moved_disks(xml, saved, as_it_ran(connection, uuid));
-    require_room_to_define(wanted.size());
+    if (domain && check(virDomainIsPersistent(domain.get())) == 0)
+      require_room_to_define(wanted.size());
     domain.reset(check(virDomainDefineXML(connection, wanted.c_str())));
     catch_up(connection, uuid, domain, wanted, saved);
     check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));

@@ -30,4 +30,8 @@ bool complete_definition(virConnectPtr connection, const std::string& uuid,
                          const proto::SavedDomain& saved,
                          bool may_be_own);  // as DomainHost::complete()
 
+// If libvirt cannot write a running domain's first definition, it forgets that domain. This throws
+// Error::kNoRoom if the disk would be too full for that.
+void require_room_to_define(size_t xml_bytes);
+
 }  // namespace gangway::guest::libvirt

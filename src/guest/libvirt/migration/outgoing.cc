@@ -109,7 +109,8 @@ std::optional<Duration> Outgoing::quiet_stop() {
   job->suspend();
   job->cancel();
   const Duration stop = now() - began;
-  if (!job->is_running())
+  // A stop inside the job has another reason, so its user has suspended it since.
+  if (!job->is_running_or_suspended())
     throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
   hold_.end();
   return stop;

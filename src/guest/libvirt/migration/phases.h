@@ -36,8 +36,9 @@ class SourceJob {
   bool is_running();
   void set_downtime_limit(Duration limit);
   void suspend();
-  void resume();                                         // only after the end of the job
-  void abort();                                          // makes perform() fail
+  bool is_running_or_suspended();  // by its user; only after the end of the job
+  void resume();                   // only after the end of the job
+  void abort();                    // makes perform() fail
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
   bool may_have_suspended() const { return may_have_suspended_; }
 

@@ -1,0 +1,76 @@
+"""A domain with autostart is shut off on its host, and the host's disk is saved. The domain is started, and its host is
+drained. The host is switched off, and comes back with that old disk. libvirt must not start a second copy.
+The disk is a LUN, so no host sees another's locks. With `control` the host comes back with its disk as it was.
+With `home` nothing is drained: the domain gets an overlay, and must not be booted on its base image.
+"""
+
+# Open: the guard is on the disk that has gone back, and a stopped domain has none.
+
+# Breaks: B2 H4 B4
+
+import contextlib
+import sys
+
+from common import ask
+from disk_jobs import (
+    LUN,
+    disk_xml,
+    overlay_on,
+    publish_label,
+    shared_lun,
+    top_of,
+    works,
+    writer_image,
+)
+from domains import xml
+from harness import wait_for
+from old_disk import cut_power_and_go_back, save_disk
+from small import A, drain, run, soon
+from virt import qemu_processes
+
+AT_HOME = "home" in sys.argv
+
+
+def case(lab, fleet):
+    lab.set_probe("#!/bin/sh\nexit 1\n")  # it cannot tell, so a domain waits for its host
+    base, overlay = writer_image(lab.layout.guests / "base.raw"), lab.layout.guests / "top.qcow2"
+    with contextlib.nullcontext() if AT_HOME else shared_lun(lab, fleet, base):
+        volume = disk_xml(base) if AT_HOME else disk_xml(LUN, driver="cache='none'", kind="block")
+        domain = fleet.connection(A).defineXML(xml("db", devices=volume))
+        domain.setAutostart(True)
+        save_disk(lab, A)
+        domain.create()
+        fleet.wait_until_listed({"db": A})
+        assert works(domain)
+        if AT_HOME:
+            overlay_on(domain, overlay)
+            publish_label(lab, "db", "after")
+            assert works(domain) and top_of(domain) == str(overlay)
+        else:
+            status, said = drain(lab, "r01")
+            assert status == 0, said
+        written = base.stat().st_mtime_ns
+        cut_power_and_go_back(lab, fleet, A)
+        fleet.wait_until_live()
+        running = lambda: [h for h, copy in fleet.copies("db").items() if copy.state == "running"]
+        if AT_HOME:
+            domain = fleet.domain(wait_for(running)[0], "db")
+            assert works(domain)
+            soon(lambda: lab.vms()["db"]["group"] != "after", 8)
+            shown = base.stat().st_mtime_ns != written
+            verdict = f"it runs on {top_of(domain)}; the base was written: {shown}"
+        else:
+            if soon(lambda: len(running()) > 1, 10):
+                soon(lambda: len(running()) < 2, 20)  # does Gangway end it?
+            writers = {h: works(fleet.domain(h, "db")) for h in running()}
+            shown, verdict = (
+                len(writers) > 1,
+                f"it writes on {writers}; QEMUs {qemu_processes(lab, 'db')}",
+            )
+        print({key: lab.vms()["db"].get(key) for key in ("host", "state", "group", "note")})
+        for event in ask(lab, "events")[-4:]:
+            print("  event:", event["kind"], event["subject"], event["text"])
+        return shown, verdict
+
+
+run(case)

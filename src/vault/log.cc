@@ -81,7 +81,7 @@ void Log::put(Extent extent, Frame frame) {
   check_on_loop();
   if (removed_) return;
   put_.insert(extent);
-  occupied_.insert(extent);
+  occupy(extent);
   queued_bytes_ += frame.bytes().size();
   queue_.push_back({extent, std::move(frame), frames_put_++});
   if (!std::exchange(writing_, true)) {
@@ -106,7 +106,7 @@ Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
 
 Task<> Log::list_occupied() {
   const auto list_alone = [self = shared_from_this()] {
-    return self->list([self](Extent at, const Frame::Label&) { self->occupied_.insert(at); });
+    return self->list([self](Extent at, const Frame::Label&) { self->occupy(at); });
   };
   try {
     co_await disk_->unless_hung(Disk::kRead, list_alone);
@@ -117,10 +117,18 @@ Task<> Log::list_occupied() {
   is_listed_ = true;
 }
 
+void Log::occupy(Extent extent) {
+  occupied_.insert(extent);
+  longest_ = std::max(longest_, extent.size());
+}
+
+// The nearest will not do: it may be out of date, and lie within a longer frame that is sound.
 std::optional<Extent> Log::occupant_of(Extent extent) const {
-  const auto after = occupied_.lower_bound(Extent::at(extent.end(), 0));
-  if (after == occupied_.begin() || std::prev(after)->end() <= extent.offset()) return std::nullopt;
-  return *std::prev(after);
+  auto each = std::reverse_iterator(occupied_.lower_bound(Extent::at(extent.end(), 0)));
+  for (; each != occupied_.rend() && each->offset() + longest_ > extent.offset(); ++each) {
+    if (each->end() > extent.offset()) return *each;
+  }
+  return std::nullopt;
 }
 
 bool Log::is_write_due() const {

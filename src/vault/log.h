@@ -103,6 +103,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> write(std::span<const LogFile::Piece> pieces);
   std::vector<std::shared_ptr<Peer>> open_peers() const;
   Task<> list_occupied();
+  void occupy(Extent extent);
   std::optional<Extent> occupant_of(Extent extent) const;
 
   const Path path_;
@@ -140,6 +141,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
   Semaphore vacating_;
   std::set<Extent> occupied_;  // wherever a sound frame may lie
+  uint64_t longest_ = 0;       // of those
   bool is_listed_ = false;     // occupied_ has the frames that an earlier process left
 };
 

@@ -142,6 +142,22 @@ TEST_F(Logs, StoreNoFrameIfTheDiskBeginsToHangInAListing) {
   expect_frame(1);
 }
 
+// A listing that was given up may tell of such a frame at any later time.
+TEST_F(Logs, KeepAFrameThatLiesOverOneThatHasGone) {
+  const Frame small = frame_of(key_of(kLog), 7, 1);
+  const auto at = [&](size_t block) {
+    return Extent::at(block * kBlockSize, small.bytes().size());
+  };
+  log_->put(at(4), small);
+  result_of(log_->sync());
+  put(0);
+  result_of(log_->sync());
+  EXPECT_FALSE(result_of(log_->put_if_vacant(at(20), small)));
+  EXPECT_TRUE(result_of(log_->put_if_vacant(at(kPages + 1), small)));
+  result_of(log_->sync());
+  expect_frame(0);
+}
+
 TEST_F(Logs, AreSearchedInShortSteps) {
   for (const size_t number : {0, 1, 5}) put(number);
   restart();

@@ -102,6 +102,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
           if (hosts_.at(host).away) continue;
           proto::LibvirtAnswer& answer = *reply.add_answers();
           answer.set_host(host);
+          if (complete_answer) complete_answer(request, answer);
           ledger::sign_answer(request, request, host, kAnswerKey, answer);
         }
         co_return reply;

@@ -5,6 +5,7 @@
 #include "ca/authority.h"
 #include "ledger/client/client.h"
 #include "ledger/server/ledger.h"
+#include "proto/domains.pb.h"
 #include "proto/rack.pb.h"
 #include "support/sampled_guests.h"
 
@@ -45,6 +46,7 @@ class SimulatedRacks {
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
   Duration needs_take{};             // a libvirt needs so long to say that it could run any domain
+  std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 

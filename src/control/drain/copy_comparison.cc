@@ -6,6 +6,7 @@ namespace {
 // The words of these needs and their answers are those of guest/libvirt/definition/foresight.h.
 constexpr std::string_view kContent = "content ";
 constexpr char kUnknown[] = "?";
+constexpr char kUnreadable[] = "!";
 constexpr Duration kLeastTimeout = 2s;
 
 using Digests = std::map<std::string, std::map<std::string, std::string>>;  // by host and file
@@ -26,6 +27,12 @@ std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan) 
     }
   }
   return copies;
+}
+
+// A host that has yet to be upgraded answers so to a need that it does not know. The sample must
+// do.
+bool cannot_compare(const std::string& answer) {
+  return answer.starts_with("has no duplicate ") || answer.starts_with("has no original ");
 }
 
 // Replaces each value with its host's answer. Those of a silent host stay.
@@ -56,8 +63,9 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time
   co_await ask_for(cluster, "duplicate ", duplicates, deadline);
   // A file on shared storage has no copy, and nobody reads it.
   for (const Copy& copy : copies) {
-    if (!duplicates[copy.move.destination()][copy.file].empty())
-      originals[copy.move.source()][copy.file] = kUnknown;
+    std::string& duplicate = duplicates[copy.move.destination()][copy.file];
+    if (cannot_compare(duplicate)) duplicate.clear();
+    if (!duplicate.empty()) originals[copy.move.source()][copy.file] = kUnknown;
   }
   co_await ask_for(cluster, "original ", originals, deadline);
 
@@ -67,7 +75,12 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time
     const std::string& duplicate = duplicates[move.destination()][copy.file];
     if (duplicate.empty()) continue;
     const std::string& original = originals[move.source()][copy.file];
-    if (!duplicate.starts_with('=') || !original.starts_with('=')) {
+    if (cannot_compare(original)) continue;
+    if (duplicate == kUnreadable || original == kUnreadable) {
+      comparison.undecided[move.guest()] =
+          fmt::format("{} cannot read {}, to compare it with the other host's; its log says why",
+                      original == kUnreadable ? move.source() : move.destination(), copy.path());
+    } else if (!duplicate.starts_with('=') || !original.starts_with('=')) {
       comparison.undecided[move.guest()] =
           fmt::format("{} has yet to be compared with its copy on {}; repeat the dry run",
                       copy.path(), move.destination());

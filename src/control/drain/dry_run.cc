@@ -177,6 +177,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();
+  // At once, since it compares those answers with the ledger, and the plan may take long.
+  Names obstacles = foresee_obstacles(cluster, drain, evidence);
 
   PlanRequest request{.drain = drain, .others = others};
   std::vector<api::PlannedMove> failed;
@@ -207,7 +209,6 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   Plan plan = co_await plan_with_same_copies(cluster, survey, std::move(request), began);
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
-  Names obstacles = foresee_obstacles(cluster, drain, evidence);
   for (const std::string& obstacle : plan.totals.obstacles()) {
     if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
   }

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/units.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -17,11 +18,13 @@ namespace {
 
 constexpr size_t kMaxKept = 4096;
 constexpr size_t kMaxReadings = 8;  // at once; storage that hangs keeps their threads
+constexpr Duration kRetryDelay = 30s;
 
 // It is never destroyed, since a reading may outlast main().
 struct Digests {
   std::mutex mutex;
   std::map<std::string, std::string> known;  // by version of a file
+  std::map<std::string, Time> failed;        // the same, and when
   std::set<std::string> being_read;          // by inode
 };
 
@@ -41,14 +44,22 @@ std::optional<std::string> poll_digest(const Path& path) {
   static Digests& digests = *new Digests;
   File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
   struct stat status{};
-  if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    spdlog::warn("{} cannot be opened as a regular file", path.string());
+    return "";
+  }
   const std::string inode = fmt::format("{} {}", status.st_dev, status.st_ino);
   const std::string version = fmt::format("{} {} {}.{}", inode, status.st_size,
                                           status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
   const std::lock_guard lock(digests.mutex);
   if (digests.known.contains(version)) return digests.known[version];
+  std::optional<std::string> meanwhile;
+  if (const auto failure = digests.failed.find(version); failure != digests.failed.end()) {
+    if (now() < failure->second + kRetryDelay) return "";
+    meanwhile = "";
+  }
   if (digests.being_read.size() >= kMaxReadings || digests.being_read.contains(inode))
-    return std::nullopt;
+    return meanwhile;
   std::thread([file = std::move(file), inode, version] {
     std::string digest;
     try {
@@ -59,10 +70,16 @@ std::optional<std::string> poll_digest(const Path& path) {
     const std::lock_guard ended(digests.mutex);
     digests.being_read.erase(inode);
     if (digests.known.size() >= kMaxKept) digests.known.clear();
-    if (!digest.empty()) digests.known[version] = digest;
+    if (digests.failed.size() >= kMaxKept) digests.failed.clear();
+    if (digest.empty()) {
+      digests.failed[version] = now();
+    } else {
+      digests.known[version] = digest;
+      digests.failed.erase(version);
+    }
   }).detach();
   digests.being_read.insert(inode);
-  return std::nullopt;
+  return meanwhile;
 }
 
 }  // namespace gangway::guest::libvirt

@@ -11,7 +11,8 @@ namespace gangway::guest::libvirt {
 std::string digest_of_content(const File& file);  // blocks, and throws the system's error
 
 // The digest of the file as it is now, if that is known. Otherwise the file is read in the
-// background, and the caller should ask again. A move never relies on these digests.
+// background, and the caller should ask again. Empty if the last reading has failed; another is
+// begun only after a while. A move never relies on these digests.
 std::optional<std::string> poll_digest(const Path& path);
 
 }  // namespace gangway::guest::libvirt

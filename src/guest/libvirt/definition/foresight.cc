@@ -78,7 +78,20 @@ class Originals {
 
 std::string tell_digest(const Path& path) {
   const std::optional<std::string> digest = poll_digest(path);
-  return digest ? "=" + absl::BytesToHexString(*digest) : "?";
+  if (!digest) return "?";
+  return digest->empty() ? "!" : "=" + absl::BytesToHexString(*digest);
+}
+
+// `name` is a path or POOL/VOLUME. Empty if that is no file of this host.
+Path file_named(virConnectPtr connection, const std::string& name) {
+  if (name.starts_with('/')) return name;
+  try {
+    pugi::xml_document document;
+    const Path path = path_of_volume(connection, add_volume_source(document, name));
+    return path.is_absolute() ? path : Path();
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 }  // namespace
@@ -94,15 +107,20 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
       needs.insert("medium " + path.string());
   }
   // A disk on shared storage that this domain only reads may be one that another writes.
-  for (const auto& found : offered.select_nodes("devices/disk[readonly]/source/@file|"
-                                                "devices/disk//backingStore/source/@file")) {
-    const Path path = found.attribute().value();
-    const bool is_base = !!found.parent().select_node("parent::backingStore");
+  for (const auto& found :
+       offered.select_nodes("(devices/disk[readonly]|devices/disk//backingStore)"
+                            "/source[@file or @volume]")) {
+    const pugi::xml_node source = found.node();
+    const std::string name =
+        source.attribute("file") ? source.attribute("file").value() : name_of_volume(source);
+    const Path path = file_named(connection, name);
+    if (is_on_network(source, path)) continue;
+    const bool is_base = !!source.select_node("parent::backingStore");
     const std::string identity = storage_identity(path).value_or("gone");
     if (!is_base && !is_local_storage(identity)) continue;
     if (const std::string sample = sample_of(path); !sample.empty()) {
-      needs.insert(fmt::format("content {}/{} {}", identity, sample, path.string()));
-      Originals::all().add(path);
+      needs.insert(fmt::format("content {}/{} {}", identity, sample, name));
+      Originals::all().add(name);
     }
   }
   size_t bytes = domain.ByteSizeLong();
@@ -123,8 +141,8 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
 
 // Any host can have these asked. So they tell nothing of a file that no domain may use, which
 // another need names anyway.
-std::optional<std::string> foresee(const std::string& need, Neighbours& neighbours,
-                                   const Allowed& allowed) {
+std::optional<std::string> foresee(virConnectPtr connection, const std::string& need,
+                                   Neighbours& neighbours, const Allowed& allowed) {
   std::istringstream words(need);
   std::string kind, first, rest;
   words >> kind;
@@ -134,17 +152,20 @@ std::optional<std::string> foresee(const std::string& need, Neighbours& neighbou
     return why_forbidden("read " + path, allowed).empty();
   };
   if (kind == "medium") return why_no_medium(rest, allowed);
-  if (kind == "original") return Originals::all().has(rest) ? tell_digest(rest) : "";
+  if (kind == "original")
+    return Originals::all().has(rest) ? tell_digest(file_named(connection, rest)) : "";
   if (kind == "content" || kind == "duplicate") {
     // The file itself will do, even if a block job has written to it since the sample.
     const Path theirs = first;
-    if (!may_read(rest) || storage_identity(rest) == theirs.parent_path().string()) return "";
-    const std::string own = sample_of(rest);
+    const Path file = file_named(connection, rest);
+    if (file.empty() || !may_read(file) || storage_identity(file) == theirs.parent_path().string())
+      return "";
+    const std::string own = sample_of(file);
     if (kind == "duplicate") {
       std::error_code ignored;
       const bool is_in_doubt =
-          own == theirs.filename() && std::filesystem::file_size(rest, ignored) > kStartBytes;
-      return is_in_doubt ? tell_digest(rest) : "";
+          own == theirs.filename() && std::filesystem::file_size(file, ignored) > kStartBytes;
+      return is_in_doubt ? tell_digest(file) : "";
     }
     if (own.empty() || own == theirs.filename()) return "";
     return fmt::format("has another base image or medium at {}, with other content", rest);

@@ -7,10 +7,13 @@
 //   content SAMPLE PATH  a file that it only reads has the same content, as far as a sample shows
 //
 // The dry run also has all of such a file read (control/drain/copy_comparison.h). It asks with the
-// words of the need `content`, and the answer is "=DIGEST", or "?" while the file is being read:
+// words of the need `content`, and the answer is "=DIGEST", "?" while the file is being read, or
+// "!" if it cannot be read:
 //
 //   duplicate SAMPLE PATH  for a destination. No answer if it has no copy, or the sample has told
-//   all original SAMPLE PATH   for the host that has published that need
+//   original SAMPLE PATH   for the host that has published that need
+//
+// In these three, PATH may be POOL/VOLUME, since each host's pool may be at another path.
 //
 // The calls block, and are for the work of a Connection's call.
 #pragma once
@@ -26,7 +29,7 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
                    proto::LibvirtDomain& domain);
 
 // As Needs::why_unmet(). Nothing for a need of another kind.
-std::optional<std::string> foresee(const std::string& need, Neighbours& neighbours,
-                                   const Allowed& allowed);
+std::optional<std::string> foresee(virConnectPtr connection, const std::string& need,
+                                   Neighbours& neighbours, const Allowed& allowed);
 
 }  // namespace gangway::guest::libvirt

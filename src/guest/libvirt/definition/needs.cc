@@ -56,8 +56,7 @@ void add_disk(const Path& path, bool written, Set& needs) {
 }
 
 std::string volume_need(const std::string& identity, pugi::xml_node source) {
-  return fmt::format("volume {} {}/{}", identity, source.attribute("pool").value(),
-                     source.attribute("volume").value());
+  return fmt::format("volume {} {}", identity, name_of_volume(source));
 }
 
 std::string why_no_copy(const std::string& bytes, const Path& path) {
@@ -151,14 +150,15 @@ std::string Needs::place_of(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
   if (kind == "alone") word(words);
-  if (Set{"storage", "state", "copy", "base", "volume", "alone"}.contains(kind) ||
-      Set{"content", "original", "duplicate"}.contains(kind)) {
+  const bool is_of_content = Set{"content", "original", "duplicate"}.contains(kind);
+  if (is_of_content || Set{"storage", "state", "copy", "base", "volume", "alone"}.contains(kind)) {
     word(words);
   } else if (!Set{"file", "read", "write", "medium", "listed"}.contains(kind)) {
     return "";
   }
   const Path path = rest(words);
-  if (kind == "volume") return "the pool " + path.parent_path().string();
+  if (kind == "volume" || (is_of_content && path.is_relative()))
+    return "the pool " + path.parent_path().string();
   return kind == "storage" || kind == "state" ? path : path.parent_path();
 }
 
@@ -204,8 +204,11 @@ void Needs::mark_those_of_moves(pugi::xml_node live, pugi::xml_node next,
   for (int i = 0; i < domain.needs_size(); ++i) {
     const std::string& need = domain.needs(i);
     const auto is_about = [&](const std::string& path) { return need.ends_with(" " + path); };
-    if (std::ranges::any_of(bases, is_about) ? need.starts_with("copy ")
-                                             : std::ranges::any_of(media, is_about))
+    // A restart goes by the need "volume" alone.
+    const bool is_of_volume = need.starts_with("content ") && !place_of(need).starts_with('/');
+    if (is_of_volume ||
+        (std::ranges::any_of(bases, is_about) ? need.starts_with("copy ")
+                                              : std::ranges::any_of(media, is_about)))
       domain.add_needs_of_moves_alone(i);
   }
 }
@@ -235,7 +238,7 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "vacant") return why_not_vacant(word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "model") return why_no_model(words);
-  if (auto reason = foresee(need, neighbours_, allowed_)) return *reason;
+  if (auto reason = foresee(connection_, need, neighbours_, allowed_)) return *reason;
   if (kind == "listed") return why_forbidden("write " + rest(words), Allowed(allowed_, Author()));
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
   if (kind == "copy" || kind == "volume") {
@@ -276,11 +279,8 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
 }
 
 std::string Needs::why_no_volume(const std::string& identity, const std::string& name) {
-  const size_t slash = name.find('/');
   pugi::xml_document document;
-  pugi::xml_node source = document.append_child("source");
-  source.append_attribute("pool") = name.substr(0, slash).c_str();
-  source.append_attribute("volume") = name.substr(slash + 1).c_str();
+  pugi::xml_node source = add_volume_source(document, name);
   try {
     if (volume_identity(connection_, source) == identity || identity == "any") return "";
     source.append_attribute("mode") = "direct";

@@ -77,6 +77,18 @@ std::optional<FileId> file_id(const Path& path) {
   return S_ISBLK(status.st_mode) ? FileId(status.st_rdev, 0) : FileId(status.st_dev, status.st_ino);
 }
 
+std::string name_of_volume(pugi::xml_node source) {
+  return fmt::format("{}/{}", source.attribute("pool").value(), source.attribute("volume").value());
+}
+
+pugi::xml_node add_volume_source(pugi::xml_node parent, const std::string& name) {
+  const size_t slash = name.find('/');
+  pugi::xml_node source = parent.append_child("source");
+  source.append_attribute("pool") = name.substr(0, slash).c_str();
+  source.append_attribute("volume") = name.substr(slash + 1).c_str();
+  return source;
+}
+
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
   const auto pool =
       own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),

@@ -19,6 +19,10 @@ bool is_local_storage(std::string_view identity);
 using FileId = std::pair<dev_t, ino_t>;
 std::optional<FileId> file_id(const Path& path);
 
+// A need names a volume as POOL/VOLUME, and a disk by its <source>.
+std::string name_of_volume(pugi::xml_node source);
+pugi::xml_node add_volume_source(pugi::xml_node parent, const std::string& name);
+
 // `source` is a disk's, and names a pool and a volume of this host.
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source);
 // The path of each backing file of the domain's disks, also of one that is a pool's volume.

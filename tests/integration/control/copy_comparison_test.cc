@@ -1,0 +1,121 @@
+// What the dry run makes of its hosts' answers about copies of a base image.
+#include <gmock/gmock.h>
+
+#include "control/reconciler.h"
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class CopyComparisonTest : public CoordinatorTest {
+ protected:
+  Task<> put(std::string key, std::string value) {
+    co_await store_.put(std::move(key), std::move(value));
+    co_await coordinator().catch_up();
+  }
+
+  Task<> put_domain(std::string name, std::string host) {
+    proto::GuestRecord record;
+    record.mutable_definition()->set_name(name);
+    record.mutable_definition()->set_memory_bytes(kGuest);
+    proto::LibvirtDomain& domain = *record.mutable_definition()->mutable_libvirt();
+    domain.set_uuid(name);
+    domain.set_name(name);
+    domain.add_needs("content local-1/2 /images/base.img");
+    record.set_state(proto::GuestRecord::RUNNING);
+    record.set_owner(host);
+    record.set_boot_id("boot");
+    co_await put(control_->ledger.guests.key(name), record.SerializeAsString());
+  }
+
+  // r3-h01 runs the domain `based`, and r2-h01 could run it.
+  Task<> prepare() {
+    racks_->complete_answer = [this](const proto::AskLibvirt& asked, proto::LibvirtAnswer& answer) {
+      for (int i = 0; i < asked.needs_size(); ++i) {
+        const std::string kind = asked.needs(i).substr(0, asked.needs(i).find(' '));
+        if (!answers_.contains(kind)) continue;
+        (*answer.mutable_lacks())[i] = answers_[kind];
+        is_comparing_ = true;
+      }
+      if (!asked.list_domains()) return;
+      for (const std::string& name : control_->ledger.guests_of(answer.host()))
+        answer.add_active(name);
+    };
+    for (const auto* name : {"r2-h01", "r3-h01"}) {
+      proto::HostRecord host = *control_->ledger.hosts.find(name);
+      host.set_has_libvirt(true);
+      co_await put(control_->ledger.hosts.key(name), host.SerializeAsString());
+    }
+    co_await put_domain("based", "r3-h01");
+  }
+  void TearDown() override {
+    run([&]() -> Task<> {
+      if (racks_ != nullptr) racks_->complete_answer = nullptr;
+      co_return;
+    });
+  }
+
+  Task<std::string> obstacles() {
+    const api::Plan plan = co_await drain_api().plan_drain(request("r3-h01", "r2"));
+    co_return fmt::format("{}", fmt::join(plan.obstacles(), "; "));
+  }
+
+  // A slow answer is an obstacle too, so the dry run is repeated.
+  Task<> expect_obstacles(testing::Matcher<std::string> expected) {
+    std::string said;
+    for (const Time deadline = now() + kTimeout; now() < deadline;) {
+      is_comparing_ = false;
+      said = co_await obstacles();
+      if (is_comparing_ && expected.Matches(said)) co_return;
+    }
+    ADD_FAILURE() << said;
+  }
+
+  std::map<std::string, std::string> answers_;  // by the kind of need
+  bool is_comparing_ = false;
+};
+
+TEST_F(CopyComparisonTest, TheSampleWillDoForAHostThatDoesNotKnowTheQuestion) {
+  test([&]() -> Task<> {
+    co_await prepare();
+    answers_["duplicate"] = "has no duplicate local-1/2 /images/base.img";
+    co_await expect_obstacles("");
+    answers_["duplicate"] = "=12";
+    answers_["original"] = "has no original local-1/2 /images/base.img";
+    co_await expect_obstacles("");
+  });
+}
+
+TEST_F(CopyComparisonTest, AHostThatCannotReadItsCopyIsNamed) {
+  test([&]() -> Task<> {
+    co_await prepare();
+    answers_["duplicate"] = "!";
+    answers_["original"] = "=12";
+    co_await expect_obstacles(HasSubstr("r2-h01 cannot read /images/base.img"));
+  });
+}
+
+TEST_F(CopyComparisonTest, ADomainThatLeavesDuringTheReadingIsNoObstacle) {
+  test([&]() -> Task<> {
+    co_await prepare();
+    co_await put_domain("other", "r3-h01");
+    answers_["duplicate"] = answers_["original"] = "?";
+    TaskGroup leaving;
+    leaving.start([&]() -> Task<> {
+      co_await eventually([&] { return is_comparing_; });
+      co_await put_domain("other", "r3-h02");
+      answers_["duplicate"] = answers_["original"] = "=12";
+    });
+    std::string said;
+    for (const Time deadline = now() + kTimeout; !is_comparing_ && now() < deadline;)
+      said = co_await obstacles();
+    co_await leaving.join();
+    EXPECT_THAT(said, Not(HasSubstr("has not been taken up")));
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

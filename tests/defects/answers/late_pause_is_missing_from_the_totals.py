@@ -1,6 +1,7 @@
 """A source's daemon dies in a move's pause, and stays away until the drain has ended and another has
 begun. When it is back it resumes the guest, and tells of the pause. The finished drain's totals must
-agree with its list, and the metric of the alert must count that pause.
+agree with its list, and the metric of the alert must count that pause. Its counts of moves and
+bytes must stay as they were.
 With `control`, the daemon is back before the drain ends."""
 
 # Breaks: E11
@@ -26,6 +27,14 @@ def figures(lab, drain):
     }
 
 
+def counts(lab, drain):
+    """Those that a pause does not enter."""
+    totals = json_in(attempt(lab, "drains", "report", drain, "--json")[1])["drain"]
+    of_pauses = ("pauses_over_limit", "pauses_cancelled", "broken_promises")
+    moves = {key: count for key, count in totals["moves"].items() if key not in of_pauses}
+    return moves, totals["pages"], totals["savings"]
+
+
 def scrape(lab):
     text = Api(lab).send("GET /metrics").body.decode()
     return "\ngangway_coordinator 1" in text and text
@@ -43,12 +52,14 @@ def play(lab):
     elif "patient" not in sys.argv:  # otherwise the drain gives up by itself
         print(attempt(lab, "drains", "cancel", drain))
     wait_for(finished, 240)
-    before = figures(lab, drain)
+    before, counted = figures(lab, drain), counts(lab, drain)
     if WITH_TRIGGER:
         lab.gangway("drain", B2, "--detach")
     lab.command("undo")
     wait_for(lambda: figures(lab, drain)["listed_ms"] > 1000 * LIMIT, 120)
     after = figures(lab, drain)
+    if (recounted := counts(lab, drain)) != counted:
+        return True, f"when FINISHED: {counted}; later: {recounted}"
     metric = f'gangway_drain_pauses_over_limit_total{{drain="{drain}"}} {after["over_limit"]}\n'
     alerts = after["over_limit"] > 0 and metric in wait_for(lambda: scrape(lab))
     is_wrong = not alerts or abs(after["listed_ms"] - after["max_ms"]) > 1

@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .commands import reopened
+from .late_pauses import disagreements, unfounded_changes, without_figures
 from .pauses import UNCOMMITTED
 
 
@@ -21,22 +22,6 @@ def outcomes_stay(record, story):
         latest[drain["id"]] = call.end, ids
 
 
-def with_late_pauses(first, seen):
-    """The first sighting, with those figures of pauses that `seen` may have learnt since. They only
-    grow, and totals_add_up() holds them to the list."""
-    counts = ("pauses_over_limit", "pauses_cancelled", "broken_promises")
-    later = dict(first, moves=dict(first["moves"]))
-    for key in counts:
-        if seen["moves"].get(key, 0) > first["moves"].get(key, 0):
-            later["moves"][key] = seen["moves"][key]
-    if seen.get("worst_slowdown", 0) > first.get("worst_slowdown", 0):
-        later["worst_slowdown"] = seen["worst_slowdown"]
-    longest = lambda drain: drain.get("pause", {}).get("max_ms", 0)
-    if "pause" in seen and longest(seen) >= longest(first):
-        later["pause"] = seen["pause"]
-    return later
-
-
 def finished_drains_stay(record, story):
     for name, drain in story.drains.items():
         finished = [(call, seen) for call, seen in drain.sightings if seen["state"] == "FINISHED"]
@@ -44,11 +29,13 @@ def finished_drains_stay(record, story):
             free = {"not_safe_because"}
             if any(reopened(record, story, p, drain.begin) < call.end for p in seen["places"]):
                 free.add("safe_to_switch_off")
-            expected = with_late_pauses(finished[0][1], seen)
-            keys = [key for key in seen if key not in free and seen[key] != expected[key]]
+            first, later = without_figures(finished[0][1]), without_figures(seen)
+            keys = [key for key in later if key not in free and later[key] != first[key]]
             if call.begin > finished[0][0].end and keys:
                 yield 27, call.end, f"{name} had finished, and then its {keys} changed"
                 break
+        for call, change in unfounded_changes(drain.sightings):
+            yield 27, call.end, f"{name} had finished, and then {change}"
 
 
 def totals_add_up(record, story):
@@ -68,14 +55,9 @@ def totals_add_up(record, story):
             if any(totals.get(key, 0) != count for key, count in counted.items()):
                 at = story.drains[drain["id"]].end
                 yield 4, at, f"{drain['id']} lists {dict(listed)}, but its totals are {totals}"
-            pauses = [m["known_pause_us"] for m in moves if "known_pause_us" in m]
-            pauses += [us for m in moves for us in m.get("stats", {}).get("cancelled_pause_us", ())]
-            if any("known_pause_us" in m for m in moves) and not totals.get("unreadable"):
-                longest, told = max(map(int, pauses)) / 1000, drain.get("pause", {}).get(
-                    "max_ms", 0
-                )
-                if abs(longest - told) > 0.001:
-                    yield 4, call.end, f"{drain['id']} lists {longest} ms, but its totals {told}"
+            if any("known_pause_us" in m for m in moves):
+                for key, (told, listed) in disagreements(call.reply).items():
+                    yield 4, call.end, f"{drain['id']} has {key} {told}, and lists {listed}"
 
 
 def redirects_go_on(record, story):

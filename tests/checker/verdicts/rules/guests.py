@@ -2,6 +2,8 @@
 
 import math
 
+from independent.rules.late_pauses import unfounded_changes, without_figures
+
 from ..story import CONTROL, LOSS, SILENT, deleted, refusal
 
 
@@ -41,16 +43,10 @@ def outcomes_stand(s):
                 if drain["moves"][kind] != sum(e["kind"] == kind for e in call.reply["restarts"]):
                     yield "E11", call.end, f"{drain['id']} counts {drain['moves'][kind]} {kind}, and lists another number"
     for drain, sightings in s.sightings.items():
-        # A pause may be told late. totals_agree_with_the_list() holds these figures to the list.
-        late = (
-            "pause",
-            "worst_slowdown",
-            "pauses_over_limit",
-            "pauses_cancelled",
-            "broken_promises",
-        )
-        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains", "moves", *late)
-        fixed = lambda d: {k: v for k, v in (d | d["moves"]).items() if k not in free}
+        for call, change in unfounded_changes(sightings):
+            yield "E11", call.end, f"{drain} had finished, and then {change}"
+        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains")
+        fixed = lambda d: {k: v for k, v in without_figures(d).items() if k not in free}
         ended = [(c, fixed(d)) for c, d in sightings if d["state"] == "FINISHED"]
         for call, later in ended[1:]:
             if changed := [key for key in later if later[key] != ended[0][1][key]]:

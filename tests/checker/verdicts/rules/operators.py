@@ -1,7 +1,8 @@
 """What scripts and the web page were told, and whether lists, totals and events leave nothing out."""
 
 import collections
-import math
+
+from independent.rules.late_pauses import disagreements
 
 from ..story import CONTROL, POWER
 
@@ -55,35 +56,14 @@ def running_guests_run(s):
             yield "F2", call.end, f"{name} is listed as running on {vm['host']}, and stood for 15 s"
 
 
-def figures_of_pauses(drain, moves):
-    """By name: what the totals say, and what follows from the list."""
-    pauses, over, cancelled, broken, slowdown = [], 0, 0, 0, 0
-    for move in moves:
-        stats = move.get("stats", {})
-        earlier = [int(us) for us in stats.get("cancelled_pause_us", ())]
-        own = [us for us in (int(move.get("known_pause_us", 0)), *earlier) if us]
-        limit = int(stats.get("max_pause_us", 0)) or int(drain["max_pause_us"])
-        pauses += own
-        over += sum(us > limit for us in own)
-        cancelled += len(earlier)
-        broken += int(stats.get("pause", {}).get("pages_wrongly_unread", 0)) > 0
-        slowdown = max(slowdown, stats.get("slowdown", 0))
-    rank = lambda share: sorted(pauses)[math.ceil(share * len(pauses)) - 1] / 1000 if pauses else 0
-    listed = dict(p50_ms=rank(0.5), p99_ms=rank(0.99), max_ms=rank(1), worst_slowdown=slowdown)
-    listed |= dict(pauses_over_limit=over, pauses_cancelled=cancelled, broken_promises=broken)
-    told = drain | drain["moves"] | drain["pause"]
-    return {key: (told[key], value) for key, value in listed.items()}
-
-
 def totals_agree_with_the_list(s):
     for call in s.ok("report"):
         drain = call.reply["drain"]
         end = drain["started_unix_ms"] + 1000 * drain["elapsed_seconds"]
         moves = call.reply["moves"]
         if drain["state"] == "FINISHED":  # recovery.md: a later commit is listed, and not counted
-            for key, (told, listed) in figures_of_pauses(drain, moves).items():
-                if abs(told - listed) > 0.001 and not drain["moves"].get("unreadable"):
-                    yield "E11", call.end, f"{drain['id']} has {key} {told}, and lists {listed}"
+            for key, (told, listed) in disagreements(call.reply).items():
+                yield "E11", call.end, f"{drain['id']} has {key} {told}, and lists {listed}"
             moves = [move for move in moves if move["decided_unix_ms"] <= end]
         listed = collections.Counter(move["outcome"].lower() for move in moves)
         for outcome in ("committed", "aborted", "redirected"):

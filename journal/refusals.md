@@ -21,6 +21,7 @@ These are not foretold. In `tests/defects/answers/`, `dry_run_misses_a_hooks_vet
 - **The veto of `before_move`.** The hook may act, and a dry run must not. An existing hook would ignore a variable that told it not to, and a second, harmless hook would not bind the first. This is the only one that a drain refuses at once.
   No fix is possible: a hook is any program, and one that takes a ticket from a service, and vetoes if there is none, answers only by taking it. A dry run that ran it would change the drain's outcome.
 - **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks, or a console's fixed port that is taken there. To start that QEMU would open the domain's disks and take its memory there, which a dry run must not. `gangway doctor --trial` tries a plain domain.
+- **A copy that is a block device, or a base image's data file,** with other content. The need `content` is made only for regular files that the XML names, and no more was tried. The move compares both. `dry_run_misses_a_data_file_of_other_content.py` shows it, and is expected to fail.
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
 - Needs about base images and other files that a domain only reads, if they take over 2 KiB in a record that is large already. Those about [the files that it writes](bugs/dry-run-misses-a-disk-among-many.md) always fit.
   The record is bounded because every host is sent its needs. The move compares those files all the same.

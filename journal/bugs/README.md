@@ -65,6 +65,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
+- [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
@@ -72,6 +73,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
+- **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
 - **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
@@ -115,6 +117,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
+- [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
 - [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
@@ -129,6 +132,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A transient domain that is made anew on a cut-off host is booted elsewhere on its old disk](transient-domain-made-anew-gets-no-mark.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a blackout and a restore, a domain that had moved is booted on its old disk](backup-boots-a-moved-domain-on-its-old-disk.md)
+- [After a commit into a pool's block volume, the stale overlay is booted](stale-overlay-on-a-block-volume-is-booted.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
@@ -171,6 +175,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
 - [A SCSI disk that is grown during a move has its old size afterwards](resized-disk-keeps-its-old-size.md)
 - [A `before_move` hook outlives its daemon, and acts after the last `after_move`](hook-outlives-its-daemon.md)
+- [A `virsh suspend` just after the quiet stop is undone](suspend-after-the-quiet-stop-is-undone.md)
 - [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
@@ -214,6 +219,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Open:** [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
+- [A certificate that only the second list revokes can still write to the store](etcd-reads-only-the-first-revocation-list.md)
 - [A control daemon behind a slow link never loads the store](slow-link-never-loads-the-store.md)
 - [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
@@ -226,36 +232,46 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [After `--abandon` has been run by hand, the service's next start stops the store](service-takes-a-run-by-hand-for-a-rollback.md)
 - [After a revocation, the loss of one more control host stops the store for good](revocation-and-a-loss-stop-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
 - [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
 - [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
 - [Of five members, one that died while it was rejoining blocks the others](dead-rejoiner-blocks-the-others.md)
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
+- [The documents omit that an upgrade needs all control hosts, and two other conditions](upgrade-with-a-member-down-stops-the-store.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
+- [Two control hosts that are replaced at other addresses never join the store](two-members-with-new-addresses-never-join.md)
+- [Two control hosts that were replaced start a second store](replaced-machines-start-a-second-store.md)
 - [Two members with damage in different records stop every load](two-damaged-members-stop-every-load.md)
 - [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
 
 ## A host that has been taken over harms others (`hostile`)
 
+- **Open:** [With several revocation lists and a full disk, etcd misses a revocation](full-disk-keeps-a-revocation-from-etcd.md)
 - **Partly fixed:** [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
+- [64 silent connections end an administrator's handshake](silent-connections-shut-the-api-off.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
 - [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
 - [A domain is not restarted once the host that it has left is retired](restart-needs-the-mark-of-a-retired-host.md)
 - [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
 - [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
+- [A frame that has gone can hide a sound one from the check against overwriting](stale-extent-hides-a-sound-frame.md)
 - [A host asks which files another host has](host-probes-anothers-files.md)
 - [A host can slow the store by reads](host-slows-the-store-by-reads.md)
 - [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
+- [A hostile host crashes another's libvirtd with a volume that has no name](volume-without-a-name-crashes-libvirtd.md)
 - [A hostile host erases another's list of unmanaged guests](host-erases-anothers-unmanaged-guests.md)
+- [A hostile host's absurd figures overflow the coordinator's sums](absurd-figures-overflow-the-coordinators-sums.md)
 - [A hostile host's domain names any size for its next boot](next-boot-names-any-size.md)
 - [A hostile host's domain uses other domains' disks on storage that only its new host has](domain-uses-storage-that-its-host-lacks.md)
 - [A hostile host's flood pushes a neighbour out of its rack](flood-pushes-a-host-out-of-its-rack.md)
+- [A hostile host's mark outranks the honest ones](hostile-mark-outranks-honest-ones.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
 - [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
 - [A hostile host's transient domain is restarted unchecked by the host that it has come to](hostile-transient-domain-counts-as-the-hosts-own.md)
@@ -320,6 +336,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A disk that only the definition has keeps a domain down](disk-of-the-next-boot-keeps-a-domain-down.md)
 - [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
+- [A domain named `R&D` is never taken up](name-with-an-ampersand-is-never-taken-up.md)
+- [A domain on a pool's volume can neither move nor be restarted after a snapshot](backing-volume-keeps-a-domain-in-place.md)
 - [A domain that has a snapshot is never restarted on another host](domain-with-a-snapshot-is-never-restarted.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
 - [A domain that is stopped and started at once can be forgotten with its host](restarted-domain-is-lost-between-its-records.md)
@@ -327,14 +345,17 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
+- [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
 - [A host that was cut off takes up a domain that has long left it, and ends its record](late-take-up-ends-a-lost-domains-record.md)
+- [A host with an old disk refuses the definition that it wrote itself](old-disk-refuses-a-local-disk.md)
 - [A lost guest is listed as running while hosts dispute the store](lost-guest-is-listed-as-running-in-a-dispute.md)
 - [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
 - [A probe is believed again, and no event says so](probe-is-believed-again-without-an-event.md)
 - [A probe that has once been wrong leaves a dead host's guests listed as running](mended-probe-is-never-believed-again.md)
+- [A restart on a host with a nearly full disk waits there for ever](full-disk-keeps-a-restart-paused.md)
 - [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
 - [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
@@ -399,18 +420,23 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A client that follows the events misses some](follower-misses-events.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
+- [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A drain turns a disk's error into a user's suspension](disk-error-becomes-a-suspension.md)
 - [A drain whose client has gone starts late, and undoes an uncordon](slow-drain-request-undoes-an-uncordon.md)
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
+- [A drain's metrics vanish when the next drain begins](next-drain-hides-the-metrics.md)
 - [A dry run during a drain counts the images of moving guests twice](dry-run-counts-a-moving-guests-disk-twice.md)
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
+- [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
@@ -422,28 +448,41 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
+- [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
+- [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
+- [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
+- [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
+- [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
+- [The dry run asks to be repeated for ever](dry-run-waits-for-a-reading-that-never-ends.md)
 - [The dry run does not ask about all disks of a domain that has many](dry-run-misses-a-disk-among-many.md)
 - [The dry run passes a base image that differs only outside its sample](dry-run-misses-a-difference-outside-the-sample.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
+- [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
+- [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
+- [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
+- [`--cpu nan` stands for the default limit](cpu-nan-stands-for-the-default.md)
 - [`--report $FILE --dry-run` really drains if FILE is not set](report-swallows-the-dry-run.md)
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`after_move` says `moved` of a domain that then goes back to its source](hook-says-moved-of-a-domain-that-goes-back.md)
+- [`certs issue` acts on earlier names before it refuses a bad one](certs-issue-acts-before-it-refuses.md)
+- [`certs issue` takes a mistyped IP address for a DNS name](mistyped-address-becomes-a-dns-name.md)
 - [`certs revoke --superseded` leaves a demoted administrator's certificate valid](superseded-keeps-a-demoted-administrator.md)
 - [`certs revoke --superseded` revokes the current certificate of a name's other role](superseded-revokes-the-other-roles-certificate.md)
+- [`certs revoke` acts on earlier names before it refuses a bad one](certs-revoke-acts-before-it-refuses.md)
 - [`status` counts a guest as running that `vm list` calls unknown](status-counts-a-lost-guest-as-running.md)
 - [`vm create` for a host that is off logs a reboot, and does not say where the guest is](vm-create-accepts-a-host-that-is-off.md)
 - [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
@@ -491,4 +530,5 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)
 - [The simulator misses a throttle that outlasts its move](simulator-misses-a-throttle-that-stays.md)
+- [Two domains of the lab share one macvtap, and the KVM campaign hangs](labs-domains-share-one-macvtap.md)
 - [`gangwayd leave` fails although it has given the domain back](leave-fails-although-it-gave-the-domain-back.md)

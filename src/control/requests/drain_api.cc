@@ -122,6 +122,12 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  for (const auto& [name, event] : records_.events.all()) {  // it may have joined another drain
+    if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
+        ledger_.drains.find(event.record.drain()) != nullptr) {
+      co_return co_await confirmed_progress(event.record.drain());
+    }
+  }
   if (const auto* earlier = ledger_.drains.find(drain.gang().id())) {
     if (!std::ranges::equal(earlier->places(), drain.places()))
       throw Error(Error::kConflict, "that request_id has started drain {}", drain.gang().id());
@@ -164,13 +170,16 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
       proto::PlaceRecord record = records_.place(place);
-      if (same != nullptr && record.cordoned()) continue;
+      // Without a write there would be no event, by which a repeat finds the drain.
+      if (same != nullptr && record.cordoned() && request.request_id() == 0) continue;
       record.set_cordoned(true);
       ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
     }
     if (same != nullptr) {
       id = same->gang().id();
-      return Event{actor, "cordon", listed(drain.places()), id, "takes no more guests"};
+      Event event{actor, "cordon", listed(drain.places()), id, "takes no more guests"};
+      event.request_id = request.request_id();
+      return event;
     }
     id = drain.gang().id();
     ledger_.drains.put(transaction, id, 0, drain);

@@ -79,6 +79,17 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
                 name);
   }
   if (leader() != settings_.name) co_return;
+  // Supervisors obey by name. With other machines that were replaced, this one could start a second
+  // store.
+  for (const auto& [name, peer] : peers) {
+    const auto listed = peer.members().find(settings_.name);
+    if (listed == peer.members().end() || listed->second == settings_.members.at(settings_.name))
+      continue;
+    throw Error(Error::kConflict,
+                "{0} has {1} at {2}, so this machine does not start the store. If this "
+                "one was replaced, stop its daemons; otherwise correct store.members on {0}",
+                name, settings_.name, listed->second);
+  }
   const size_t running = std::ranges::count_if(
       peers, [](const auto& supervisor) { return supervisor.second.running(); });
   const Duration waited = now() - *waiting_since_;

@@ -88,6 +88,9 @@ TEST(Access, RefusesWhatReachesTheHost) {
   const std::string nvram = "/var/lib/libvirt/qemu/nvram/";
   const std::pair<std::string, std::string> attacks[] = {
       {"<future/>", "use domain/future"},
+      {devices("<disk type='volume'><source/></disk>"), "use devices/disk[volume]"},
+      {devices("<disk type='file'><backingStore type='volume'><source/></backingStore></disk>"),
+       "use disk/backingStore[volume]"},
       {"<seclabel type='none'/>", "use domain/seclabel[none]"},
       {"<seclabel type='dynamic'><baselabel>l</baselabel></seclabel>", "use seclabel/baselabel"},
       {"<metadata/><metadata><kernel/></metadata>", "use domain/metadata"},

@@ -263,6 +263,17 @@ void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain&
 // It allows no slack: a commit that is under way and one that has pivoted leave the same files.
 void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
                               const proto::SavedDomain& saved) {
+  for (const auto& found :
+       domain.select_nodes("devices/disk[not(readonly)]//backingStore/source[@volume]")) {
+    const Path base = path_of_volume(connection, found.node());
+    std::error_code unseen;
+    if (!fs::is_block_file(base, unseen)) continue;
+    throw Error(
+        Error::kCorrupt,
+        "its backing volume {:.150} is a block device, so a commit into it would not show. Let "
+        "its own host start it",
+        base.string());
+  }
   for (const Path& image : written_images(connection, domain)) {
     for (const auto& [file, word] : newer_backing_files(image)) {
       if (has(saved.idle_overlays(), word)) continue;

@@ -133,10 +133,10 @@ std::string Attempt::describe_change(const Seen& seen) {
     return "the domain stopped during its move";
   if (saved_run_state_ == "guest-panicked" || saved_run_state_ == "shutdown")
     return "the guest stopped just before its move";
-  if (at_begin_.state != VIR_DOMAIN_RUNNING) return "";
-
   if (state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_IOERROR)
     return "an error of its disk paused the guest during its move";
+  if (at_begin_.state != VIR_DOMAIN_RUNNING) return "";
+
   if (!saved_run_state_.empty() && saved_run_state_ != "running" && saved_run_state_ != "paused")
     return fmt::format("the guest came to the state \"{}\" during its move", saved_run_state_);
   if (state == VIR_DOMAIN_PAUSED && !may_stop_ && has_passed_over_memory(seen)) {

@@ -362,12 +362,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
 - [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
+- [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
 - [A transient domain that its owner makes anew stays foreign](domain-that-is-made-anew-stays-foreign.md)
 - [A true `confirm-off` is withdrawn when a partition ends](true-confirm-off-is-withdrawn.md)
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
 - [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
 - [After `virsh migrate` a running domain is in no record for seconds](migrated-domain-is-forgotten.md)
 - [After a backup is accepted, a later move that fails leaves its guest frozen](later-move-waits-for-a-backups-hosts.md)
+- [After a boot from an old disk, a host no longer trusts its own domain](domain-is-no-longer-native-after-an-old-disk.md)
 - [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
@@ -446,6 +448,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)

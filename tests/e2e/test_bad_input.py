@@ -5,6 +5,7 @@ import socket
 import ssl
 
 import pytest
+from gangway_lab.breakpoints import Breakpoints
 from harness import execute, scenario, vms
 from https import Api
 
@@ -74,3 +75,15 @@ def test_the_api_takes_only_finite_numbers(lab):
                 assert api.status(route, {"places": ["r01"], field: number}) == 400, (field, number)
         assert api.status("POST /v1/images/prune", {"older_than_seconds": number}) == 400
     assert api.json("GET /v1/drains")["drains"] == []
+
+
+def test_a_request_id_is_not_answered_with_the_drain_of_other_places(lab):
+    lab.up(scenario(vms(count=1), hosts=(2, 2, 2)))
+    api, breakpoints, (guest,) = Api(lab), Breakpoints(lab.layout), lab.vms()
+    breakpoints.set(guest, "paused", None)
+    request = {"places": ["r01"], "to": ["r02"], "max_pause_us": 60_000_000}
+    for number in (1, 2):  # the first starts a drain, and the second joins it
+        assert api.status("POST /v1/drains", request | {"request_id": number}) == 200
+        assert api.status("POST /v1/drains", {"places": ["r03"], "request_id": number}) == 409
+    assert len(api.json("GET /v1/drains")["drains"]) == 1
+    breakpoints.release(guest, "paused", None)

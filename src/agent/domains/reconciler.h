@@ -70,7 +70,7 @@ class DomainReconciler {
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);
   Task<> keep_only_definition(std::string uuid, proto::DomainNote note);
-  Task<> note(const proto::GuestRecord& record, uint64_t instance);
+  Task<> note(const proto::GuestRecord& record, uint64_t instance, bool stays_native = false);
 
   Libvirt& libvirt_;
   DomainNotes& notes_;

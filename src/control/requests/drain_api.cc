@@ -125,6 +125,8 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   for (const auto& [name, event] : records_.events.all()) {  // it may have joined another drain
     if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
         ledger_.drains.find(event.record.drain()) != nullptr) {
+      if (event.record.subject() != listed(drain.places()))
+        throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
       co_return co_await confirmed_progress(event.record.drain());
     }
   }

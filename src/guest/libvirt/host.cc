@@ -263,6 +263,7 @@ class Host final : public DomainHost {
           const auto disks = written_disks(to, parse_xml(xml).first_child());
           refuse_covered_disks(disks, saved);
           refuse_outdated_overlays(to, parse_xml(xml).first_child(), saved);
+          if (!is_own_xml) refuse_block_backing_volumes(to, parse_xml(xml).first_child());
           refuse_marked_disks(disks, uuid, last_run);
           const DomainHandle made(
               check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));

@@ -45,7 +45,7 @@ def with_lost_reply(lab, has_taken_effect, *arguments):
     config = lab.folder / "relayed.toml"
     config.write_text(f"api = {json.dumps([relayed])}\n" + text.partition("\n")[2])
     command = subprocess.Popen(
-        [BIN / "gangway", "--config", config, "--json", *arguments],
+        [BIN / "gangway", "--config", config, "--timeout", "10m", "--json", *arguments],
         stdout=subprocess.PIPE,
         text=True,
     )

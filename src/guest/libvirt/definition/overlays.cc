@@ -261,8 +261,7 @@ void refuse_covered_disks(const std::set<Path>& disks, const proto::SavedDomain&
 }
 
 // It allows no slack: a commit that is under way and one that has pivoted leave the same files.
-void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
-                              const proto::SavedDomain& saved) {
+void refuse_block_backing_volumes(virConnectPtr connection, pugi::xml_node domain) {
   for (const auto& found :
        domain.select_nodes("devices/disk[not(readonly)]//backingStore/source[@volume]")) {
     const Path base = path_of_volume(connection, found.node());
@@ -274,6 +273,10 @@ void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
         "its own host start it",
         base.string());
   }
+}
+
+void refuse_outdated_overlays(virConnectPtr connection, pugi::xml_node domain,
+                              const proto::SavedDomain& saved) {
   for (const Path& image : written_images(connection, domain)) {
     for (const auto& [file, word] : newer_backing_files(image)) {
       if (has(saved.idle_overlays(), word)) continue;

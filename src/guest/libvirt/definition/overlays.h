@@ -34,4 +34,7 @@ void note_idle_overlays(virConnectPtr connection, pugi::xml_node live, pugi::xml
 std::string word_for_scratch_file(const Path& image);                 // as that lists it
 std::vector<std::string> words_for_backing_files(const Path& image);  // likewise
 
+// For another host's definition. A commit into such a volume leaves no trace.
+void refuse_block_backing_volumes(virConnectPtr connection, pugi::xml_node domain);
+
 }  // namespace gangway::guest::libvirt

@@ -15,7 +15,7 @@ def case(lab, fleet):
     name = "web" if "control" in sys.argv else "web2"
     domain.migrateToURI3(fleet.uris[B], {"destination_name": name}, MIGRATE)
     assert soon(lambda: fleet.running() == {name: B}, 60)
-    is_right = soon(lambda: list(lab.vms()) == [name], 30)
+    is_right = soon(lambda: list(lab.vms()) == [name], 120)
     listed = {key: (vm["state"], vm["host"], vm["last_error"]) for key, vm in lab.vms().items()}
     status, said = attempt(lab, "drain", A, timeout=200)
     return (

@@ -4,51 +4,21 @@ call its source safe before that. With `control`, the file system is not full.""
 
 # Breaks: H3 H1 F2 A5 B4
 
-import contextlib
-import os
-import shutil
-import subprocess
 import sys
 
 from harness import wait_for
-from small import A, B, B2, ask, end_of, logged, run, soon, start_drain, with_breakpoints
+from small import A, B, B2, end_of, logged, run, soon, start_drain, with_breakpoints
+from small_etc import fill, small_etc
 from virt import qemu_processes
 
 
-@contextlib.contextmanager
-def small_etc(lab, fleet):
-    """Gives both destinations a small file system for /etc/libvirt. Yields a file in each."""
-    folders = [lab.layout.host(host).libvirt / "etc" for host in (B, B2)]
-    try:
-        for host, etc in zip((B, B2), folders):
-            for fault in ("kill", "kill-libvirtd"):
-                lab.command("strike", fault, host)
-            shutil.copytree(etc, copy := etc.with_name("etc-copy"), symlinks=True)
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "etc", etc], check=True)
-            shutil.copytree(copy, etc, symlinks=True, dirs_exist_ok=True)
-        lab.command("undo")
-        for host in (B, B2):
-            fleet.wait_for_libvirtd(host)
-        wait_for(lambda: all(host["live"] for host in ask(lab, "host", "list")))
-        yield [etc / "filler" for etc in folders]
-    finally:
-        for etc in folders:
-            subprocess.run(["umount", "-l", etc])
-
-
-def fill(files):
-    for file in files if "control" not in sys.argv else ():
-        with contextlib.suppress(OSError):
-            file.write_bytes(bytes(4 << 20))
-        os.truncate(file, file.stat().st_size - 4096)  # Gangway's guard takes the last block
-
-
 def case(lab, fleet):
-    with small_etc(lab, fleet) as fillers:
+    with small_etc(lab, fleet, (B, B2)) as fillers:
         with_breakpoints(lab, "web")
         fleet.start(A, "web")
         fleet.wait_until_listed({"web": A})
-        fill(fillers)
+        for file in fillers if "control" not in sys.argv else ():
+            fill(file, but=4096)  # Gangway's guard takes the last block
         drain = start_drain(lab, "r01")
         has_failed = lambda: any("No space left" in fleet.log(host) for host in (A, B, B2))
         wait_for(lambda: has_failed() or drain.poll() is not None)

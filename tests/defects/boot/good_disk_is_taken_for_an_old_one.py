@@ -5,35 +5,16 @@ Otherwise it has a disk outside `guests.allow`, and must be booted at home. With
 
 # Breaks: B4 H4
 
-import contextlib
 import re
-import shutil
-import subprocess
 import sys
 
 from common import ask
 from disk_jobs import LIVE, disk_xml
 from harness import wait_for
 from small import A, CONFIG, image, run, soon, var_lib
+from small_etc import fill, small_etc
 
 EDIT, TRIGGER = "edit" in sys.argv, "control" not in sys.argv
-
-
-@contextlib.contextmanager
-def small_etc(lab, fleet):
-    etc = lab.layout.host(A).libvirt / "etc"
-    for fault in ("kill", "kill-libvirtd"):
-        lab.command("strike", fault, A)
-    shutil.copytree(etc, copy := etc.with_name("etc-copy"), symlinks=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "etc", etc], check=True)
-    try:
-        shutil.copytree(copy, etc, symlinks=True, dirs_exist_ok=True)
-        lab.command("undo")
-        fleet.wait_for_libvirtd(A)
-        fleet.wait_until_attended([A])
-        yield etc / "filler"
-    finally:
-        subprocess.run(["umount", "-l", etc])
 
 
 def label(lab, group):
@@ -48,8 +29,7 @@ def story(lab, fleet, filler):
     fleet.wait_until_listed({"db": A})
     label(lab, "first")
     if TRIGGER:
-        with contextlib.suppress(OSError):
-            filler.write_bytes(bytes(4 << 20))
+        fill(filler)
     # A change of the running domain alone, for which libvirt writes nothing to /etc.
     uri = re.search(r'xmlns:\w+="([^"]*gangway[^"]*)"', domain.XMLDesc())[1]
     labels = domain.metadata(2, uri, LIVE).replace("first", "second")
@@ -77,7 +57,8 @@ def story(lab, fleet, filler):
 
 
 def case(lab, fleet):
-    with small_etc(lab, fleet) as filler:
+    with small_etc(lab, fleet, [A]) as (filler,):
+        fleet.wait_until_attended([A])
         return story(lab, fleet, filler)
 
 

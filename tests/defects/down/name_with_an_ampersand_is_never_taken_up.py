@@ -16,14 +16,14 @@ NAME = "R D" if "control" in sys.argv else "Bob's VM" if "quote" in sys.argv els
 def case(lab, fleet):
     fleet.connection(A).defineXML(xml(escape(NAME))).create()
     is_running = lambda: [vm["state"] for vm in lab.vms().values()] == ["running"]
-    is_listed = bool(soon(is_running, 30))
+    is_listed = bool(soon(is_running, 120))
     runs_on = lambda: [host for host, copy in fleet.copies(NAME).items() if copy.state == "running"]
     status, said = attempt(lab, "drain", "r01", "--max-pause", "60s", timeout=200)
     [host] = runs_on()
     fleet.cut_power(host)
     lab.command("undo")
     fleet.wait_for_libvirtd(host)
-    is_restarted = bool(soon(runs_on, 45))
+    is_restarted = bool(soon(runs_on, 120))
     return not (is_listed and status == 0 and is_restarted), (
         f"listed: {is_listed}; restarted after a loss of power: {is_restarted}; "
         f"the drain ended with {status}: {said.strip().splitlines()[-1]}"

@@ -25,4 +25,3 @@ These are not foretold. In `tests/defects/answers/`, `dry_run_misses_a_hooks_vet
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
 - Needs about base images and other files that a domain only reads, if they take over 2 KiB in a record that is large already. Those about [the files that it writes](bugs/dry-run-misses-a-disk-among-many.md) always fit.
   The record is bounded because every host is sent its needs. The move compares those files all the same.
-- A backing file that is [a pool's volume](bugs/backing-volume-keeps-a-domain-in-place.md), if the destination's volume of that name has other content.

@@ -52,6 +52,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
+- **Partly fixed:** [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -65,7 +66,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
-- [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
@@ -103,6 +103,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A domain is booted from the wrong state (`boot`)
 
+- **Partly fixed:** [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
+- **Partly fixed:** [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
 - **Partly fixed:** [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
 - **Partly fixed:** [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
@@ -117,8 +119,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
-- [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
-- [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
@@ -331,6 +331,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
 - **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
+- **Partly fixed:** [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
+- **Partly fixed:** [Open web pages delay a guest's restart while a drained rack is off](web-pages-delay-a-restart.md)
+- **Partly fixed:** [`virsh suspend` in a pull backup keeps a domain from being restarted](suspend-in-a-pull-backup-keeps-a-domain-down.md)
 - [A CD that is not in its definition keeps a domain down](deleted-cd-keeps-a-domain-down.md)
 - [A `virsh migrate` that ends just as its copy is taken for abandoned kills the guest](finishing-migration-is-killed-as-abandoned.md)
 - [A disk that only the definition has keeps a domain down](disk-of-the-next-boot-keeps-a-domain-down.md)
@@ -362,7 +365,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
 - [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
-- [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
 - [A transient domain that its owner makes anew stays foreign](domain-that-is-made-anew-stays-foreign.md)
 - [A true `confirm-off` is withdrawn when a partition ends](true-confirm-off-is-withdrawn.md)
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
@@ -379,12 +381,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
-- [Open web pages delay a guest's restart while a drained rack is off](web-pages-delay-a-restart.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
 - [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
-- [`virsh suspend` in a pull backup keeps a domain from being restarted](suspend-in-a-pull-backup-keeps-a-domain-down.md)
 
 ## A guest stays paused or throttled (`paused`)
 
@@ -423,6 +423,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A command or a report says what is not so (`answers`)
 
 - **Open:** [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
+- **Partly fixed:** [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
+- **Partly fixed:** [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A client that follows the events misses some](follower-misses-events.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
@@ -459,7 +461,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
-- [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
@@ -471,7 +472,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
-- [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)

@@ -22,12 +22,18 @@ def save_disk(lab, host):
         wait_for(lambda: has_copied(folder, copy))
 
 
-def cut_power_and_go_back(lab, fleet, host):
-    """The host returns with the disk that was saved, unless the script has the argument `control`."""
-    fleet.cut_power(host)
-    for folder, copy in _folders(lab, host).items() if "control" not in sys.argv else ():
+def go_back(lab, host):
+    """Gives a host that is off the disk that was saved."""
+    for folder, copy in _folders(lab, host).items():
         sh("find", folder, "-mindepth", "1", "-delete")
         sh("cp", "-aT", copy, folder)
         sh("sync", "-f", folder)
+
+
+def cut_power_and_go_back(lab, fleet, host):
+    """The host returns with the disk that was saved, unless the script has the argument `control`."""
+    fleet.cut_power(host)
+    if "control" not in sys.argv:
+        go_back(lab, host)
     lab.command("undo")
     fleet.wait_for_libvirtd(host)

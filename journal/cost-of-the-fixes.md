@@ -44,3 +44,20 @@ These were timed in the same way, on another idle machine of 32 cores. Every aud
 which fix causes that is not known. The comparison at 500 Mbps was not repeated.
 
 In one run of `standard`, Gangway reported a longest pause of 722 ms where the lab measured 315 ms. That is not explained.
+
+## At `e62f8c41`, the last change of the code
+
+These were timed in the same way, on a fresh machine of 32 cores. Every audit passed.
+
+| what | commit | drain, s | core, MB | pause p50, ms | worst pause, ms |
+|---|---|---|---|---|---|
+| `standard` | `3253054` | 36.4, 36.6, 36.8 | 7,031, 7,023, 7,025 | 12, 10, 12 | 369, 49, 40 |
+| | `e62f8c41` | 36.2, 36.6, 36.2 | 7,051, 7,050, 7,051 | 12, 15, 13 | 65, 196, 56 |
+| `demo-libvirt` | `3253054` | 6.34, 6.25, 6.21 | 125, 126, 124 | 78, 80, 74 | 94, 129, 121 |
+| | `e62f8c41` | 6.60, 6.99, 7.22 | 127, 130, 135 | 99, 96, 100 | 142, 120, 110 |
+| `bench/libvirt/compare --cap 2Gbps`: Gangway | `3253054` | 10.10, 5.53, 5.97 | 468, 479, 471 | 191, 108, 97 | 325, 237, 205 |
+| | `e62f8c41` | 8.71, 8.97, 9.22 | 489, 478, 480 | 124, 132, 159 | 254, 304, 290 |
+| the same: `virsh migrate` | `3253054` | 6.29, 6.19, 6.26 | 1,104, 1,104, 1,104 | 103, 87, 94 | 283, 289, 295 |
+| | `e62f8c41` | 6.18, 6.17, 6.31 | 1,105, 1,106, 1,105 | 98, 97, 85 | 292, 290, 296 |
+
+The costs are as they were: by the medians, none in `standard`, 12% for six domains and **50% for 24**. The machine lost about 4 cores to its host during the drain of 10.10 s.

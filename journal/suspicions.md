@@ -103,3 +103,4 @@ These come from the last testers and developers, by reading or from one sighting
 - In one random load a `virsh suspend` was lost, and was not traced. It may be [the known one](bugs/suspend-in-the-pause-is-lost.md), or [one that is fixed](bugs/suspend-after-the-quiet-stop-is-undone.md).
 - A dry run during a drain once listed a move from a host to itself.
 - Notes that `3253054` wrote have no epoch, so a backup that is restored after the upgrade may pass for a later record.
+- A hostile host that is told to boot a transient domain might publish another definition of it. Its first host would check that once, but keep its note that the domain is its own, and trust the definition from then on.

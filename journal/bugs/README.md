@@ -103,6 +103,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A domain is booted from the wrong state (`boot`)
 
+- **Open:** [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
 - **Partly fixed:** [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
 - **Partly fixed:** [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
@@ -327,6 +328,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A lost guest stays down, or is called running (`down`)
 
 - **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
+- **Open:** [A second loss of power, while a host boots a domain after an old disk, keeps that domain down](second-power-loss-after-an-old-disk.md)
 - **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
@@ -423,6 +425,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A command or a report says what is not so (`answers`)
 
 - **Open:** [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
+- **Open:** [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
 - **Partly fixed:** [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - **Partly fixed:** [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)

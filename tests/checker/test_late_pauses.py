@@ -8,6 +8,7 @@ import pytest
 from independent.record import Call, Record
 from independent.rules import outcomes
 from independent.rules.story import Story as CampaignStory
+from verdicts.client import slim
 from verdicts.rules.guests import outcomes_stand
 from verdicts.rules.operators import totals_agree_with_the_list
 from verdicts.story import Story
@@ -41,21 +42,26 @@ def watch(stage, **wrong):
     return report(stage, **wrong)["drain"]
 
 
-def campaign_objects(replies):
+def timed(replies, overlapping):
+    """(reply, begin, end). The first few calls begin together."""
+    return [(each, 10 + n * (n >= overlapping), 10.5 + n) for n, each in enumerate(replies)]
+
+
+def campaign_objects(replies, overlapping=0):
     record = Record({"r1-h1": "r1", "r2-h1": "r2"}, 1)
-    for at, reply in enumerate(replies, 10):
+    for reply, begin, end in timed(replies, overlapping):
         verb = "drains report" if "drain" in reply else "drains watch"
-        record.calls.append(Call(verb, ["d"], at, at + 0.5, 0, reply))
+        record.calls.append(Call(verb, ["d"], begin, end, 0, reply))
     story = CampaignStory(record)
     rules = outcomes.finished_drains_stay, outcomes.totals_add_up
     return [found for rule in rules for found in rule(record, story)]
 
 
-def verdict_objects(replies):
+def verdict_objects(replies, overlapping=0):
     calls = [
-        dict(op="report" if "drain" in reply else "watch", args={}, ok=True, reply=reply)
-        | dict(begin=at, end=at + 0.5)
-        for at, reply in enumerate(replies, 10)
+        dict(op="report" if "drain" in reply else "watch", args={}, ok=True, reply=slim(reply))
+        | dict(begin=begin, end=end)
+        for reply, begin, end in timed(replies, overlapping)
     ]
     story = Story(dict(racks={}, calls=calls, own_faults=[], unix=0, lab=[], logs={}, rests=[]))
     return [*outcomes_stand(story), *totals_agree_with_the_list(story)]
@@ -104,3 +110,12 @@ def test_an_unreadable_record_excuses_no_change_without_one_of_the_list(objects,
     for reply in replies:
         reply["drain"]["moves"]["unreadable"] = 1
     assert bool(objects(replies)) == (listed == "early")
+
+
+@CHECKERS
+@pytest.mark.parametrize("order", (1, -1))
+@pytest.mark.parametrize("wrong", (None, "max_ms", "worst_slowdown", "broken_promises"))
+def test_the_first_watchers_are_held_to_each_other(objects, order, wrong):
+    other = watch("late", **{wrong: WRONG[wrong]}) if wrong else watch("early")
+    replies = [other, watch("late")][::order] + [report("late")]
+    assert bool(objects(replies, overlapping=2)) == bool(wrong)

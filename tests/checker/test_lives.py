@@ -4,7 +4,11 @@ import pytest
 
 from verdicts.rules.answers import was_stopped
 from verdicts.rules.domains import is_kept
-from verdicts.rules.lives import domains_boot_only_with_cause, running_domains_are_listed
+from verdicts.rules.lives import (
+    domains_boot_only_with_cause,
+    reported_pause,
+    running_domains_are_listed,
+)
 from verdicts.story import Bag, Story
 
 A, B = "r01-h01", "r02-h01"
@@ -104,3 +108,23 @@ def test_only_a_late_change_excuses_a_kept_definition(near_miss):
 def test_only_a_clean_end_after_sigterm_is_no_crash(do, host, status, at, excused):
     end = dict(ns=at * 10**9, host=A, status=status)
     assert was_stopped(story([], faults=[(do, host)]), end) == excused
+
+
+@pytest.mark.parametrize(
+    "struck, paused, known, stats, reported",
+    [
+        (A, 39, 2, None, 2),
+        (A, 39, 0, 2, 0),
+        (B, 39, 2, None, 0),
+        (A, 30, 2, None, 0),
+        (A, 46, 2, None, 0),
+        (B, 39, 2, 0, 0),
+        (B, 39, 0, 2, 0),
+        (B, 39, 2, 2, 2),
+    ],
+)
+def test_only_a_struck_source_may_leave_its_pause_untold(struck, paused, known, stats, reported):
+    move = Bag(source=A, paused=paused, known_pause_us=known * 10**6)
+    if stats is not None:
+        move.stats = dict(pause_us=stats * 10**6)
+    assert reported_pause(story([], faults=[("power-loss", struck)]), move, paused + 2) == reported

@@ -31,7 +31,7 @@ def slim(reply):
         return {
             k: slim(v)
             for k, v in reply.items()
-            if k not in ("forecasts", "savings", "uplink", "uplinks", "pause")
+            if k not in ("forecasts", "savings", "uplink", "uplinks")
         }
     return [slim(each) for each in reply] if isinstance(reply, list) else reply
 

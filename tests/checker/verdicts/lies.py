@@ -237,6 +237,14 @@ def pauses_are_not_listed(r):
     assert arrivals(r)
     for call in calls(r, "report"):
         for move in call["reply"]["moves"]:
+            move.pop("stats", None)
+
+
+@lie("E11")
+def no_pause_is_known(r):
+    assert arrivals(r)
+    for call in calls(r, "report"):
+        for move in call["reply"]["moves"]:
             move["known_pause_us"] = 0
 
 

@@ -76,13 +76,28 @@ def is_borne_out(drain, reports):
     return any(not differences(told, figures_from(mix)) for mix in mixes)
 
 
+def fallen_below(least, figures):
+    return [key for key in (*COUNTS, "max_ms", "worst_slowdown") if figures[key] < least[key]]
+
+
+def may_be_seen_at_once(one, other, reports):
+    """Either of two calls that overlap may have had the later answer."""
+    return figures_of(one) == figures_of(other) or any(
+        not fallen_below(figures_of(older), figures_of(newer)) and is_borne_out(newer, reports)
+        for older, newer in ((one, other), (other, one))
+    )
+
+
 def unfounded_changes(sightings):
     """Takes one drain's (call, drain) in the order of their ends. Yields (call, what is wrong)."""
     finished = [(call, drain) for call, drain in sightings if drain["state"] == "FINISHED"]
     reports = [call for call, _ in finished if "drain" in call.reply and "moves" in call.reply]
+    lists = [call.reply for call in reports]
     for call, drain in finished:
         earlier = [seen for other, seen in finished if other.end < call.begin]
         now = figures_of(drain)
+        if not earlier and not may_be_seen_at_once(finished[0][1], drain, lists):
+            yield call, f"its figures were both {figures_of(finished[0][1])} and {now}"
         if not earlier or now == figures_of(earlier[-1]):
             continue
         # A move that is told of may turn out to have had its group's higher limit.
@@ -95,9 +110,7 @@ def unfounded_changes(sightings):
         is_list_as_before = before and all(
             accounts_in(other.reply) == accounts_in(before[0].reply) for other in witnesses
         )
-        if fallen := [
-            key for key in (*COUNTS, "max_ms", "worst_slowdown") if now[key] < least[key]
-        ]:
+        if fallen := fallen_below(least, now):
             yield call, f"its {fallen} fell"
         elif is_list_as_before and now != figures_of(before[0].reply["drain"]):
             yield call, f"its figures became {now}, though its list of moves stayed as it was"

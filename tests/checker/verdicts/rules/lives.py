@@ -100,12 +100,19 @@ def is_too_long(s, move, begin, end):
     )
 
 
+def reported_pause(s, move, until):
+    """In seconds. Only a source that was struck may have left no `stats`."""
+    if s.struck(move.paused, until + 5, [move.source]):
+        return move.known_pause_us / 1e6
+    return min(move.known_pause_us, getattr(move, "stats", {}).get("pause_us", 0)) / 1e6
+
+
 def pauses_keep_their_limit_and_are_reported(s):
     for move, seconds in pauses(s):
         until = move.paused + seconds
         if is_too_long(s, move, move.paused, until):
             yield "C3", until, f"{move.guest} was paused for {seconds:.1f} s"
-        reported = move.known_pause_us / 1e6  # a source that died has left no `stats`
+        reported = reported_pause(s, move, until)
         if not reported or seconds > reported + PAUSE_SLACK:
             text = f"{move.guest} was paused for {seconds:.2f} s, and the report says {reported} s"
             yield "E11", until, text

@@ -26,6 +26,15 @@ FREEZE, THAW = 0xC0045877, 0xC0045878
 RESTART_SECONDS = 60
 
 
+def state_and_birth(pid):
+    """The birth tells a process from one that has got its id between two looks."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return "X", None
+    return fields[0], fields[19]
+
+
 class Recorder(Client):
     """Subclasses say what is asked and struck: each theme names a method that plays a round."""
 
@@ -147,7 +156,7 @@ class Recorder(Client):
 
     def watch_lives(self):
         """For each instance: when it was last seen able to run, and when it was first seen to be gone."""
-        sizes, lives, pids = {}, self.r["lives"], {}
+        sizes, lives, pids, births = {}, self.r["lives"], {}, {}
         while not self.over.wait(0.04):
             for file in self.lab.layout.guests.glob("*.jsonl"):
                 if sizes.get(file) != (size := file.stat().st_size):
@@ -163,16 +172,8 @@ class Recorder(Client):
             for key, life in list(lives.items()):
                 if life[1] is None:
                     before = now()
-                    try:
-                        state = (
-                            Path(f"/proc/{pids[key]}/stat")
-                            .read_text()
-                            .rpartition(")")[2]
-                            .split()[0]
-                        )
-                    except OSError:
-                        state = "X"
-                    if state in "ZX":
+                    state, birth = state_and_birth(pids[key])
+                    if state in "ZX" or births.setdefault(key, birth) != birth:
                         life[1] = now()
                     elif state != "T":
                         life[0] = before

@@ -499,6 +499,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## The cap is passed (`cap`)
 
 - **Open:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
+- **Open:** [`--cpu` holds on average, and not in each second](cpu-limit-is-passed-in-a-second.md)
 - **Partly fixed:** [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
 - **Partly fixed:** [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - **Partly fixed:** [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)

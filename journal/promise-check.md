@@ -341,3 +341,42 @@ The scripts of the known issues were run too, all but the slow `restart_reads_th
 | objected to only for the full disk or libvirt's empty QEMU, and otherwise held | 7 | A4 A6 B1 B5 C5 C6 E6 |
 | not exercised | 1 | A13 |
 | held | 67 | A1 A3 A11 A12 B2 C1 C3 C7 C8 C9 C10 C11 D1 D2 D3 D5 D6 E1 E2 E3 E4 E5 E7 E8 E9 E10 E12 E13 E14 E15 E16 F1 F3 F4 F5 F6 F7 F8 F9 F10 F11 F12 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+## The eighth check, of commit `cc4d8c99`
+
+An eighth independent checker ran `tests/checker/promises run 11813 --jobs 4`, at loads of up to about 160 on 32 cores. It took 26 minutes, and all eighteen runs ended.
+Seed 11814 repeated `hosts`, `intruders`, `writers`, and three rounds of `drain_with_power_loss`.
+In all: 112756 requests, 208 drains, 594 faults, 1770 commits. No record showed a wrong byte, a doubled guest, a changed outcome or a passed cap. The one objection to a "safe" is put down to the recorder.
+
+| round | what happened | promises |
+|---|---|---|
+| `limit_the_cpu`, both seeds | **New:** a daemon used 0.26 cores in a second under `--cpu 0.25`. A script with larger guests shows up to 0.52 ([the bug](bugs/cpu-limit-is-passed-in-a-second.md)) | E14 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `drain_with_power_loss`, 11814 | Known: a title was changed 17 ms before its host lost power, and the domain was [booted elsewhere without it](bugs/restart-boots-the-base-image.md). That host kept the newer definition, with an event | H3, B4, B1 |
+| `drain_with_power_loss`, 11813 | **Not explained:** SIGKILL ended one `gangwayd`, the source of an open move, and the lab had not struck it. The kernel had killed nothing for memory, and reading found no way in which Gangway sends that signal to a daemon. Other work shared the machine, whose process ids came round about every 40 s. It did not happen again | F12 |
+| the same | That daemon stayed down for 5 minutes, unknown to the rules. So a domain that was started there was not listed. Another, which `virsh migrate` had brought, was booted there after a loss of power, while every host was cordoned. It was its own host, as recovery.md allows | H1, F2, E3 |
+| `stolen_disks`, 11813 | **The recorder was wrong, by all signs.** A source's paused copy seemed to live for 10 s after its commit, and so past "safe". The machine's process ids came round to that copy's in the very moment of the commit. The recorder now compares times of birth too, and `intruders` 11814 had no such objection | E1 |
+| `unreadable_record`, 11814 | **The rule is out of date, and was not changed.** After the coordinator had restarted, three guests of groups with rules were refused. That is [meant](bugs/new-coordinator-ignores-a-damaged-record.md): the unreadable guest may be of their group | G4 |
+
+**E11 no longer holds as it was first listed.** That said that only "safe" changes once a drain has finished. Since [a late pause enters the totals](bugs/late-pause-is-missing-from-the-totals.md), the figures of pauses change too, and the list's wording was changed with it.
+That happened in 2 of the 179 drains of seed 11813, and both followed their lists of moves.
+
+The checker itself had these gaps. Each mend has its tests.
+
+- Its records left out every `pause`, which the new rules of E11 read.
+- The seventh check's rule of E11 accepted reports in which no move had `stats`. Only a source that was struck may now leave none, and both lies are kept.
+- The figures of a finished drain could differ between its first watchers, if their calls overlapped. The higher ones must now be borne out by a list of moves.
+
+`promises lie` ran on nine records. The rules objected to every lie in seven. In `sites` and `known-domains` they missed two lies about reboots, which change nothing that the rules can see there:
+the rebooted domains had no witness, or were booted on the host that had lost power.
+All 33 scripts of the known issues were run once, and each showed its defect.
+
+| verdict | count | promises |
+|---|---|---|
+| broken, by a bug | 6 | B1 B4 E14 H1 H2 H3 |
+| broken as first listed, on purpose; held as it is worded now | 1 | E11 |
+| broken (script) | 18 | A2 A5 A6 A7 A8 A9 A10 B2 B3 C2 C4 D4 E10 H4 H5 H9 I2 I5. I2 has no round, and no campaign had a resend for A9 |
+| objected to only for the unexplained SIGKILL, and otherwise held | 3 | E3 F2 F12 |
+| objected to only by the recorder's or a rule's mistake, and otherwise held | 2 | E1 G4 |
+| not exercised | 1 | A13 |
+| held | 65 | A1 A3 A4 A11 A12 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D5 D6 E2 E4 E5 E6 E7 E8 E9 E12 E13 E15 E16 F1 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |

@@ -194,6 +194,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
+- **Open:** [A host whose disk is both empty and full stays listed as a holder of an image](empty-and-full-disk-keeps-a-replica-listed.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
 - [A field that a host does not know garbles its list of assignments](unknown-field-garbles-a-kept-reply.md)

@@ -380,3 +380,13 @@ All 33 scripts of the known issues were run once, and each showed its defect.
 | objected to only by the recorder's or a rule's mistake, and otherwise held | 2 | E1 G4 |
 | not exercised | 1 | A13 |
 | held | 65 | A1 A3 A4 A11 A12 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D5 D6 E2 E4 E5 E6 E7 E8 E9 E12 E13 E15 E16 F1 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+## The same checker, on the final code
+
+Three small fixes followed that check, so a developer ran `tests/checker/promises run 11900 --jobs 6` on the code of `e62f8c41`. All eighteen runs ended: 98462 requests, 163 drains, 492 faults, 1351 commits.
+70 promises held, 22 are broken by a script that is expected to fail, 3 were objected to in a record, and A13 was not exercised. There were two objections:
+
+| round | what happened | promises |
+|---|---|---|
+| `suspend_in_the_pause` | [The known bug](bugs/suspend-in-the-pause-is-lost.md) | H1, H2 |
+| `hung_destination` | A drain ran for 262 s with no commit. Its guests were handed over, and two of their images were then pruned, each of which freed the source of a copy. It gave up 120 s after the second. The rule counts only commits as progress, and has not been changed | E5 |

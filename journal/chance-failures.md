@@ -115,3 +115,8 @@ A test replaced "raw" by "qcow2" in a disk's XML, and its lab's random folder wa
 
 `Faults.ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing` counted an image's replicas a second after its commit. A host had just found the damage that the test does to another image,
 and had withdrawn this replica until it had checked it again. The small cluster now counts and reads the replicas that the commit named.
+
+## A call that was never sent
+
+`test_a_direct_read_that_begins_after_the_quiet_stop_lands_in_the_pause` failed once in CI, and passed 60 times of 60 afterwards. That was [a defect of the system](bugs/call-to-libvirtd-is-never-sent.md), and could have struck any test that moves a domain.
+The guest's console showed that QEMU had run throughout the 20 s, and libvirtd had logged no wait for a job, so the request could not have reached it.

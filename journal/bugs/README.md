@@ -405,6 +405,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)

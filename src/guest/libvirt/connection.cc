@@ -8,6 +8,7 @@
 #include <mutex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "guest/libvirt/event_loop.h"
 
@@ -16,12 +17,17 @@ namespace {
 
 using Handle = std::shared_ptr<virConnect>;
 
+// Between the nudges of a call that waits. The interval doubles.
+constexpr Duration kFirstNudgeAfter = 50ms;
+constexpr Duration kMaxNudgeInterval = 1s;
+constexpr int kMaxUnansweredNudges = 16;
+
 // Closing waits for libvirtd too.
 void close_soon(virConnectPtr connection) { std::thread(virConnectClose, connection).detach(); }
 
 }  // namespace
 
-struct Connection::State {
+struct Connection::State : std::enable_shared_from_this<State> {
   explicit State(std::string uri) : uri(std::move(uri)) {}
 
   Handle open() {
@@ -35,6 +41,21 @@ struct Connection::State {
     return handle = Handle(opened, close_soon);
   }
 
+  // Of the threads that share a connection, one sends and reads for all. Before 10.0, libvirt's
+  // library can fail to wake that one for another's request. The request then stays unsent until
+  // libvirtd says something, which in a migration's Perform may be never. Any later request takes
+  // it along. Under `mutex`.
+  void nudge(Handle stuck) {
+    if (running < 2 || !stuck || unanswered_nudges >= kMaxUnansweredNudges) return;
+    std::thread([self = shared_from_this(), stuck = std::move(stuck)] {
+      unsigned long version = 0;
+      virConnectGetLibVersion(stuck.get(), &version);
+      const std::lock_guard lock(self->mutex);
+      --self->unanswered_nudges;
+    }).detach();
+    ++unanswered_nudges;
+  }
+
   const std::string uri;
   std::mutex opening;
   Handle handle;  // under `opening`
@@ -44,6 +65,8 @@ struct Connection::State {
   std::mutex mutex;
   std::condition_variable returned;
   std::multiset<std::string> overdue;  // under `mutex`: the UUIDs of calls that were given up
+  int running = 0;            // under `mutex`: the calls that use a handle, also those given up
+  int unanswered_nudges = 0;  // under `mutex`
 };
 
 Connection::Connection(std::string uri) : state_(std::make_shared<State>(std::move(uri))) {
@@ -70,6 +93,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     bool returned = false;
     bool given_up = false;
     std::optional<Error> error;
+    Handle handle;  // while it runs
   };
   std::unique_lock lock(state_->mutex);
   if (state_->overdue.contains(uuid)) {
@@ -80,6 +104,11 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     Handle handle;
     try {
       handle = state->open();
+      {
+        const std::lock_guard begun(state->mutex);
+        call->handle = handle;
+        ++state->running;
+      }
       work(handle.get());
     } catch (const Error& error) {
       const bool broken = handle && virConnectIsAlive(handle.get()) != 1;
@@ -88,12 +117,21 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
       call->error = Error(Error::kFailed, "{}", error.what());
     }
     const std::lock_guard done(state->mutex);
+    if (std::exchange(call->handle, nullptr)) --state->running;
     call->returned = true;
     if (call->given_up) state->overdue.erase(state->overdue.find(uuid));
     state->returned.notify_all();
   }).detach();
 
-  if (!state_->returned.wait_for(lock, timeout, [&] { return call->returned; })) {
+  const Time deadline = now() + timeout;
+  for (Duration interval = kFirstNudgeAfter;
+       !state_->returned.wait_until(lock, std::min(deadline, now() + interval),
+                                    [&] { return call->returned; }) &&
+       now() < deadline;
+       interval = std::min(2 * interval, kMaxNudgeInterval)) {
+    state_->nudge(call->handle);
+  }
+  if (!call->returned) {
     call->given_up = true;
     state_->overdue.insert(uuid);
     state_->is_clogged = true;

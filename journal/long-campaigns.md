@@ -48,4 +48,4 @@ None lost, doubled or changed a guest.
 | 8032560 | [a restore hung with its disk](bugs/restore-hangs-on-a-hung-disk.md) |
 | 8045580, 8050590, with `--domains` | [a lost domain left the list](bugs/late-take-up-ends-a-lost-domains-record.md) |
 | 8043435, 8083863, with `--stalls` | [the audit's own fault](bugs/drain-gives-up-early.md): in its sum, one guest's return hid another's departure |
-| 10031578 | **It still fails:** [a replica that does not exist is counted](bugs/empty-and-full-disk-keeps-a-replica-listed.md) |
+| 10031578 | [a replica that did not exist was counted](bugs/empty-and-full-disk-keeps-a-replica-listed.md) |

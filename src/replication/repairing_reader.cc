@@ -164,7 +164,8 @@ Task<> RepairingReader::copy_and_check() {
   });
   const auto unsynced = co_await try_await(on_disk(log_->sync(image.frames())));
   if (disk_.losses != losses) throw Error(Error::kUnknown, "the disk lost frames meanwhile");
-  is_all_here_ = fetched_ == 0;
+  // What an earlier reader has fetched can be read even if the disk never took it.
+  is_all_here_ = fetched_ == 0 && !log_->has_unsynced(image.frames());
   if (unsynced) throw Error(*unsynced);
   check_stored();
   // Any holder can give a wrong frame the right checksums. An earlier try may have stored one.

@@ -27,7 +27,7 @@ class RepairingReader {
   std::function<void()> on_read = [] {};  // is called for each frame that it has read
 
   bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
-  bool is_all_here() const { return is_all_here_; }  // repair() has read each frame on this host
+  bool is_all_here() const { return is_all_here_; }  // repair() found each frame on this disk
   // Every other holder lacks some frame that this host's disk cannot read now.
   bool needs_this_disk() const { return needs_this_disk_; }
   size_t frames_fetched() const { return fetched_; }

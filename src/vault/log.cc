@@ -236,6 +236,13 @@ Task<> Log::sync(const std::set<Extent>& frames) {
   }
 }
 
+bool Log::has_unsynced(const std::set<Extent>& frames) const {
+  const auto is_meant = [&](Extent frame) { return frames.contains(frame); };
+  return std::ranges::any_of(queue_, is_meant, &Write::extent) ||
+         std::ranges::any_of(unsynced_, is_meant) || std::ranges::any_of(doubted_, is_meant) ||
+         std::ranges::any_of(lost_, is_meant);
+}
+
 Task<> Log::sync_written() {
   return disk_->unless_hung(Disk::kWrite, [self = shared_from_this()] { return self->sync_now(); });
 }

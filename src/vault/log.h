@@ -50,6 +50,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> sync();  // all that has been put
   // Syncs only these frames. It succeeds even while the disk refuses others.
   Task<> sync(const std::set<Extent>& frames);
+  // Whether one of them can be read only from memory, or awaits a sync that succeeds.
+  bool has_unsynced(const std::set<Extent>& frames) const;
   bool has_capacity() const;
   // By this process, and nothing has been lost since.
   bool was_put(Extent extent) const { return put_.contains(extent) && lost_.empty(); }

@@ -157,5 +157,19 @@ TEST_F(Images, CanBeReadOnAHostWhoseDiskIsFullButDoNotCountAsHeld) {
   result_of(hosts_[2].vault.remove(hosts_[2].vault.find("gang", log())));
 }
 
+// A restore leaves them in memory, where the next repair reads them.
+TEST_F(Images, AreNotAllHereWhileTheDiskRefusesTheirFrames) {
+  create_symlink("/dev/full", hosts_[2].path_of(log()));
+  const auto copy = hosts_[2].vault.log(record_);
+  const Image image = open_on(0);
+  for (const Extent extent : image.frames())
+    copy->put(extent, result_of(writer_->log()->read(extent)));
+  RepairingReader repairing_reader = reader_on(2);
+  EXPECT_TRUE(result_of(try_await(repairing_reader.repair())));
+  EXPECT_EQ(repairing_reader.frames_fetched(), 0);
+  EXPECT_FALSE(repairing_reader.is_all_here());
+  result_of(hosts_[2].vault.remove(copy));
+}
+
 }  // namespace
 }  // namespace gangway::replication

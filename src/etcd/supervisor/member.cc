@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -123,7 +124,9 @@ std::string peer_url(const std::string& client_address) {
 
 Member::Member(const SupervisorSettings& settings)
     : settings_(settings),
-      files_(settings.data_dir / "store", run_dir_of(settings), settings.boot_id) {
+      files_(settings.data_dir / "store", run_dir_of(settings), settings.boot_id),
+      merged_list_(memfd_create("revoked", MFD_CLOEXEC), "the merged revocation list") {
+  if (!merged_list_) throw system_error("making a file for the merged revocation list");
   check_installed_etcd();
   std::filesystem::create_directories(files_.path());
   sync_directory(settings.data_dir);
@@ -141,7 +144,7 @@ Member::Member(const SupervisorSettings& settings)
 
 void Member::follow_revocations() const {
   if (settings_.tls.revoked.empty()) return;
-  show_as_one_list(settings_.tls.revoked, files_.path() / kRevoked);
+  show_as_one_list(settings_.tls.revoked, merged_list_, files_.path() / kRevoked);
 }
 
 // etcd admits every certificate that its authority signed, so it is given the one that signs
@@ -198,7 +201,10 @@ void Member::start(const Members& cluster, const char* how) {
   }
   command.insert(command.end(), kTuning.begin(), kTuning.end());
   const File lifeline = start_sealer();
-  child_ = spawn_child(std::move(command), {{3, lock_.descriptor()}, {4, lifeline.descriptor()}},
+  child_ = spawn_child(std::move(command),
+                       {{3, lock_.descriptor()},
+                        {4, lifeline.descriptor()},
+                        {kMergedListDescriptor, merged_list_.descriptor()}},
                        [parent = getpid()] {
                          prctl(PR_SET_PDEATHSIG, SIGKILL);
                          return getppid() == parent;

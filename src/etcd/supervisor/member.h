@@ -49,6 +49,7 @@ class Member {
 
   const SupervisorSettings& settings_;
   StoreDirectory files_;
+  const File merged_list_;  // in memory; see revocations.h
   File lock_;
   pid_t child_ = 0;
   pid_t sealer_ = 0;

@@ -15,8 +15,7 @@ namespace fs = std::filesystem;
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 using List = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
 
-// Empty unless the file has several lists.
-std::string merged(const Path& file) {
+std::vector<List> lists_in(const Path& file) {
   const Bio input(BIO_new_file(file.c_str(), "r"), BIO_free);
   std::vector<List> lists;
   while (X509_CRL* list =
@@ -24,8 +23,10 @@ std::string merged(const Path& file) {
     lists.emplace_back(list, X509_CRL_free);
   }
   ERR_clear_error();  // the end of the file is one
-  if (lists.size() < 2) return "";
+  return lists;
+}
 
+std::string merged(std::vector<List> lists, const Path& file) {
   const auto require = [&](bool worked) {
     if (!worked) throw Error(Error::kFailed, "merging {}: {}", file.string(), net::tls_error());
   };
@@ -44,17 +45,27 @@ std::string merged(const Path& file) {
   return {text, size};
 }
 
+// etcd may fail to parse a list that is half written, and then refuses that one connection.
+void overwrite(const File& file, const std::string& text) {
+  std::vector<uint8_t> old(file.size());
+  file.read_at(0, old);
+  if (as_text(old) == text) return;
+  file.write_at(0, as_bytes(text));
+  if (::ftruncate(file.descriptor(), off_t(text.size())) != 0)
+    throw system_error("shortening the merged revocation list");
+}
+
 }  // namespace
 
-void show_as_one_list(const Path& lists, const Path& shown) {
+void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
+  std::vector<List> found = lists_in(lists);
+  const Path target = found.size() > 1
+                          ? Path(fmt::format("/proc/self/fd/{}", kMergedListDescriptor))
+                          : fs::absolute(lists);
+  // A single list is copied too, in case the link cannot be changed back.
+  if (!found.empty()) overwrite(memory, merged(std::move(found), lists));
   std::error_code no_link;
-  const Path linked = fs::read_symlink(shown, no_link);
-  if (const std::string all = merged(lists); !all.empty()) {
-    if (!no_link || !fs::exists(shown) || read_file(shown) != all) replace_file(shown, all);
-    return;
-  }
-  const Path target = fs::absolute(lists);
-  if (linked == target) return;
+  if (fs::read_symlink(shown, no_link) == target) return;
   const Path draft = shown.string() + ".link";
   ::unlink(draft.c_str());
   if (::symlink(target.c_str(), draft.c_str()) != 0 || ::rename(draft.c_str(), shown.c_str()) != 0)

@@ -4,11 +4,14 @@
 
 namespace gangway::etcd {
 
-// Makes `shown` a file whose first revocation list has the serial numbers of all lists in `lists`.
-// etcd reads only the first, at each connection, and does not check its signature.
+constexpr int kMergedListDescriptor = 5;  // in etcd
+
+// Makes `shown` a link to a file whose first revocation list has the serial numbers of all lists in
+// `lists`. etcd reads only the first, at each connection, and does not check its signature.
 //
-// With one list, `shown` is a link, so that a revocation needs neither this call nor room on the
-// disk. It writes only if something has changed. Blocks, briefly, and throws Error.
-void show_as_one_list(const Path& lists, const Path& shown);
+// With one list, that file is `lists` itself. With several it is `memory`, which etcd must have
+// open as kMergedListDescriptor. So a revocation never needs room on a disk. It writes only if
+// something has changed. Blocks, briefly, and throws Error.
+void show_as_one_list(const Path& lists, const File& memory, const Path& shown);
 
 }  // namespace gangway::etcd

@@ -29,6 +29,25 @@ void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& 
               listed(drain.places()), reason);
 }
 
+// Returns the drain that a request with this id has joined or started; nothing if there is none.
+// Throws Error::kConflict if that request named other places.
+std::string drain_of_request(const Records& records, const proto::DrainRecord& draft,
+                             const api::DrainRequest& request) {
+  for (const auto& [name, event] : records.events.all()) {
+    if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
+        records.ledger.drains.find(event.record.drain()) != nullptr) {
+      if (event.record.subject() != listed(draft.places()))
+        throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
+      return event.record.drain();
+    }
+  }
+  const auto* earlier = records.ledger.drains.find(draft.gang().id());
+  if (earlier == nullptr) return "";
+  if (!std::ranges::equal(earlier->places(), draft.places()))
+    throw Error(Error::kConflict, "that request_id has started drain {}", draft.gang().id());
+  return draft.gang().id();
+}
+
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
 std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
@@ -122,19 +141,9 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
-  for (const auto& [name, event] : records_.events.all()) {  // it may have joined another drain
-    if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
-        ledger_.drains.find(event.record.drain()) != nullptr) {
-      if (event.record.subject() != listed(drain.places()))
-        throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
-      co_return co_await confirmed_progress(event.record.drain());
-    }
-  }
-  if (const auto* earlier = ledger_.drains.find(drain.gang().id())) {
-    if (!std::ranges::equal(earlier->places(), drain.places()))
-      throw Error(Error::kConflict, "that request_id has started drain {}", drain.gang().id());
-    co_await term.until([&] { return reconciler->has_taken_up(drain.gang().id()); }, 1s);
-    co_return co_await confirmed_progress(drain.gang().id());
+  if (const std::string id = drain_of_request(records_, drain, request); !id.empty()) {
+    co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
+    co_return co_await confirmed_progress(id);
   }
   const Time asked = now();
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
@@ -163,9 +172,10 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   if (reconciler->last_withdrawal > asked)
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   drain.set_started_after(ledger_.cache.revision());
-  std::string id = drain.gang().id();
+  std::string id;
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    if (ledger_.drains.find(drain.gang().id()) != nullptr) return {};
+    id = drain_of_request(records_, drain, request);  // another with its id may have overtaken it
+    if (!id.empty()) return {};
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);

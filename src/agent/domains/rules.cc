@@ -97,6 +97,11 @@ bool has_newest_definition(const proto::DomainNote* note, const GuestRecord& rec
          (record.last_run() == note->instance() || record.last_run() == note->last_run());
 }
 
+bool was_booting(const proto::DomainNote& note, const GuestRecord& record) {
+  return note.instance() == 0 && note.first_instance() == record.first_instance() &&
+         note.last_run() != 0 && note.last_run() == record.last_run();
+}
+
 proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
                                    guest::DomainHost::Description found, bool is_guarded) {
   proto::ChangeGuest change;

@@ -58,6 +58,10 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
 // else since the note was written.
 bool has_newest_definition(const proto::DomainNote* note, const proto::GuestRecord& record);
 
+// Whether this host was booting the saved definition when it wrote the note, and the guest has run
+// nowhere since.
+bool was_booting(const proto::DomainNote& note, const proto::GuestRecord& record);
+
 // `is_guarded`: as DomainHost::install_guard() makes it.
 proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
                                    guest::DomainHost::Description found, bool is_guarded);

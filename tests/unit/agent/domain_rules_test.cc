@@ -144,6 +144,16 @@ TEST(DomainDefinitions, AreTheNewestOnlyIfTheGuestHasRunNowhereElseSince) {
   EXPECT_FALSE(is_newest(nullptr, ""));
 }
 
+TEST(DomainNotes, ShowABootThatWasCutShortOnlyIfTheGuestHasNotRunSince) {
+  const auto shows = [](const char* in_note, const char* in_record) {
+    return was_booting(*note(in_note), *record(in_record));
+  };
+  EXPECT_TRUE(shows("instance: 0 last_run: 1", "instance: 5 last_run: 1"));
+  EXPECT_FALSE(shows("instance: 0 last_run: 1", "instance: 5 last_run: 2"));
+  EXPECT_FALSE(shows("instance: 0 last_run: 1", "first_instance: 9 last_run: 1"));
+  EXPECT_FALSE(shows("instance: 0", "instance: 5"));  // the spare of a lost note
+}
+
 TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
   for (const std::string& name :
        std::vector<std::string>{"web", "my vm #1", "-x", "...", "été", std::string(200, 'n')}) {

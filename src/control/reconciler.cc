@@ -47,6 +47,7 @@ void Reconciler::step(Changes changes) {
   const auto affected = affected_guests(changes);
   uncommitted_moves.step(changes);
   recovery.step(changes, affected);
+  twins.step();
   images.step(changes, affected);
 
   if (gc_.is_due()) tidy_up();

@@ -2,6 +2,7 @@
 
 #include "control/controllers/image_replicas.h"
 #include "control/controllers/recovery.h"
+#include "control/controllers/twins.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/drain.h"
 #include "control/drain/safety.h"
@@ -24,6 +25,7 @@ class Reconciler {
   Fencing fencing{cluster};
   UncommittedMoves uncommitted_moves{cluster, fencing};
   Recovery recovery{cluster, fencing, [this](const std::string& name) { return drain_of(name); }};
+  Twins twins{cluster};
   ImageReplicas images{cluster};
 
   // Administrators' changes are checked against each other's results, so they take turns.

@@ -123,6 +123,13 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   states_[guest.state()] += sign;
   if (ledger::committed_image(guest) != nullptr) images_ += sign;
   if (guest.is_doubled()) sign > 0 ? void(doubled_.insert(name)) : void(doubled_.erase(name));
+  if (guest.definition().has_libvirt() && guest.state() == proto::GuestRecord::RUNNING) {
+    const std::string& uuid = guest.definition().libvirt().uuid();
+    Names& same = running_as_[uuid];
+    sign > 0 ? void(same.insert(name)) : void(same.erase(name));
+    same.size() > 1 ? void(shared_uuids_.insert(uuid)) : void(shared_uuids_.erase(uuid));
+    if (same.empty()) running_as_.erase(uuid);
+  }
   if (!guest.has_move() && !guest.has_uncommitted()) return;
   occupy(guest.has_move() ? guest.move().destination() : guest.uncommitted().move().source());
   add_count(moving_in_, group, sign);
@@ -164,6 +171,10 @@ void Records::note(const std::function<void(Changes&)>& change) {
 
 const Records::Load& Records::load(std::string_view host) const {
   return value_at(loads_, as_key(host));
+}
+
+const Names& Records::running_as(const std::string& uuid) const {
+  return value_at(running_as_, uuid);
 }
 
 const Names& Records::hosts_in(std::string_view rack) const { return value_at(racks_, rack); }

@@ -73,6 +73,9 @@ class Records {
   const Names& moving() const { return moving_; }            // guests with an open move
   const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
   const Names& doubled() const { return doubled_; }          // domains that two hosts run
+  // The RUNNING guests that have this UUID, and the UUIDs that have more than one.
+  const Names& running_as(const std::string& uuid) const;
+  const Names& shared_uuids() const { return shared_uuids_; }
   // Since this host saw the handover. The time in the record is from another host's clock.
   Duration uncommitted_for(const std::string& guest) const;
   // When this host last saw the guest change its state or its instance; long ago if it has not.
@@ -101,6 +104,8 @@ class Records {
   Names moving_;
   Names uncommitted_;
   Names doubled_;
+  absl::node_hash_map<std::string, Names> running_as_;
+  Names shared_uuids_;
   absl::flat_hash_map<std::string, Time> handed_over_;
   absl::flat_hash_map<std::string, Time> started_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;

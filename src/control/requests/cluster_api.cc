@@ -323,7 +323,9 @@ Task<api::Status> ClusterApi::status() {
   for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
   for (const auto& [state, guests] : count_states(*reconciler))
     (*status.mutable_guests())[state] = guests;
-  status.mutable_doubled_guests()->Add(records_.doubled().begin(), records_.doubled().end());
+  Names doubled = records_.doubled();
+  for (const auto& [guest, trouble] : reconciler->twins.troubles()) doubled.insert(guest);
+  status.mutable_doubled_guests()->Add(doubled.begin(), doubled.end());
   *status.mutable_images() = reconciler->images.health();
   status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());
   co_return status;

@@ -219,7 +219,8 @@ void describe_guest(const Reconciler& reconciler, const proto::GuestRecord& gues
   if (const auto* image = ledger::committed_image(guest))
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
-  vm.set_last_error(ledger::trouble_of(guest));
+  const std::string& of_twin = value_at(reconciler.twins.troubles(), definition.name());
+  vm.set_last_error(of_twin.empty() ? ledger::trouble_of(guest) : of_twin);
   const Duration awaited = (unix_ms() - guest.uncommitted().move().handed_over_unix_ms()) * 1ms;
   if (guest.state() == State::RUNNING && ledger::awaits_arrival(guest) && awaited > kUsualArrival) {
     vm.set_state("arriving");

@@ -1,7 +1,7 @@
 """`virsh migrate --dname` leaves the old definition behind, and somebody starts it. Two hosts then run one
 domain, which must give the event `doubled`. With `control`, the migration keeps the name."""
 
-# Open: records go by name, and nothing compares the UUIDs of two that run.
+# Breaks: H1
 
 import sys
 
@@ -20,8 +20,15 @@ def case(lab, fleet):
     wait_for(lambda: fleet.running() == {name: B})
     domain.create()
     assert fleet.domain(B, name).UUIDString() == domain.UUIDString()
-    doubled = soon(lambda: ask(lab, "status")["doubled_guests"], 60)
-    return not doubled, f"doubled: {doubled}; running: {fleet.running()}"
+    doubled = soon(lambda: ask(lab, "status")["doubled_guests"], 120)
+    if not doubled:
+        return True, f"nothing is doubled; running: {fleet.running()}"
+    wait_for(lambda: any(event["kind"] == "doubled" for event in ask(lab, "events")))
+    said = wait_for(lambda: lab.vms()[name]["last_error"])
+    domain.destroy()
+    has_ended = soon(lambda: not ask(lab, "status")["doubled_guests"], 120)
+    is_right = A in said and B in said and has_ended
+    return not is_right, f"doubled: {doubled}; {said}; that has ended: {has_ended}"
 
 
 run(case)

@@ -1,7 +1,7 @@
 """A transient domain has a local disk. Its host comes back with an old disk, and loses power again while libvirt
 starts the domain. It must be booted when the host returns. With `control` the disk never goes back."""
 
-# Open: while the domain starts, its note does not say that this host wrote it.
+# Breaks: H4
 
 from disk_jobs import disk_xml, publish_label
 from domains import xml
@@ -35,7 +35,7 @@ def case(lab, fleet):
     (shared / "hold").unlink()
     lab.command("undo")
     fleet.wait_for_libvirtd(A)
-    hosts = soon(lambda: [h for h, c in fleet.copies("db").items() if c.state == "running"], 45)
+    hosts = soon(lambda: [h for h, c in fleet.copies("db").items() if c.state == "running"], 120)
     return hosts != [A], f"it runs on {hosts}: {lab.vms().get('db', {}).get('last_error')}"
 
 

@@ -45,11 +45,19 @@ void ChangeMarks::note_published(const guest::LocalGuest& instance,
 void ChangeMarks::note_earlier(const guest::LocalGuest& instance,
                                const DomainHost::Description& found, uint64_t stamp) {
   if (!found.definition.libvirt().manager().empty()) return;
-  published_[instance.instance()] = {.uuid = found.definition.libvirt().uuid(),
-                                     .stamp = stamp,
-                                     .digest = digest_of(found),
-                                     .disks = found.disks,
-                                     .is_earlier = true};
+  Published domain{.uuid = found.definition.libvirt().uuid(),
+                   .stamp = stamp,
+                   .digest = digest_of(found),
+                   .disks = found.disks,
+                   .is_earlier = true};
+  // The domain may have changed since, and a restart looks only beside the ledger's disks. The
+  // present ones stay in the list, since the ledger may have got them just as that daemon died.
+  if (const DomainNotes::Published known = notes_.published(domain.uuid);
+      known.instance == instance.instance()) {
+    domain.digest = known.digest;
+    domain.disks.insert(known.disks.begin(), known.disks.end());
+  }
+  published_[instance.instance()] = std::move(domain);
   note_stamp(instance, found.stamp);
 }
 

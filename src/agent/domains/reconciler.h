@@ -66,6 +66,7 @@ class DomainReconciler {
   Task<> destroy(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
   bool is_redefined(guest::DomainHost& host, const std::string& uuid,
                     const proto::DomainNote& note) const;  // it blocks
+  Task<> tell_if_redefined(const proto::GuestRecord& record, const proto::DomainNote& note);
   Task<> undefine(std::string guest, std::string uuid);
   Task<bool> was_migrated(const proto::GuestRecord& record);  // away from here, by others
   Task<bool> was_stopped(const proto::GuestRecord& record);

@@ -71,6 +71,21 @@ bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,
   return stamp != 0 && !is_known && (note.instance() != 0 || note.is_spare());
 }
 
+// Keeps other hosts from booting the store's older definition, until this one has been published.
+// A start ends the marks beside the disks, so the ledger must hear before it.
+Task<> DomainReconciler::tell_if_redefined(const proto::GuestRecord& record,
+                                           const proto::DomainNote& note) {
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
+  const auto compare = [&](DomainHost& host) { return is_redefined(host, domain.uuid(), note); };
+  if (!co_await libvirt_.run(compare)) co_return;
+  proto::ChangeGuest change;
+  change.set_guest(record.definition().name());
+  change.mutable_outdated()->set_instance(record.instance());
+  change.mutable_outdated()->set_digest(domain.digest());
+  change.mutable_outdated()->set_reason("it was changed before its host went down");
+  co_await ledger_.ask(std::move(change));
+}
+
 // A define that has failed can make libvirt forget a domain that runs. The next would make a second
 // domain, which is shut off and could be started.
 Task<> DomainReconciler::require_known_to_libvirt(std::string uuid) {

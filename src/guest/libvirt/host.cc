@@ -253,6 +253,7 @@ class Host final : public DomainHost {
           const DomainHandle known = find_domain(to, uuid);
           if (known && check(virDomainIsActive(known.get())) != 0) return;
           if (known && (from == From::kOwn || from == From::kNative)) {
+            refuse_lost_change(to, known, saved, uuid, last_run);
             check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
             remove_old_marks(to, saved, uuid, last_run);
             return remove_left_links(to, known);

@@ -25,10 +25,12 @@ bool create_mark(const Path& mark) {
   return true;
 }
 
-bool remove_mark(const Path& mark) {
+bool is_there(const Path& mark) {
   struct stat status{};
-  return ::lstat(mark.c_str(), &status) != 0 || ::unlink(mark.c_str()) == 0;
+  return ::lstat(mark.c_str(), &status) == 0;
 }
+
+bool remove_mark(const Path& mark) { return !is_there(mark) || ::unlink(mark.c_str()) == 0; }
 
 void change_marks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance,
                   bool (*change)(const Path&)) {
@@ -65,11 +67,38 @@ void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
 void refuse_marked_disks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance) {
   for (const Path& disk : disks) {
     const Path mark = mark_beside(disk, uuid, instance);
-    if (struct stat status{}; ::lstat(mark.c_str(), &status) != 0) continue;
+    if (!is_there(mark)) continue;
     throw Error(Error::kCorrupt,
                 "it was changed on its last host, which could not tell the store. Let that host "
                 "start it, or remove {:.200} to boot the older definition",
                 mark.string());
+  }
+}
+
+void refuse_lost_change(virConnectPtr connection, const DomainHandle& own,
+                        const proto::SavedDomain& saved, const std::string& uuid,
+                        uint64_t instance) {
+  pugi::xml_document xml;
+  std::set<Path> disks;
+  try {
+    xml = parse_xml(unpack_xml(saved));
+    disks = written_disks(connection, xml.first_child());
+    const pugi::xml_document next = parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE));
+    if (written_disks(connection, next.first_child()) != disks) return;
+  } catch (const Error& error) {
+    if (virConnectIsAlive(connection) != 1) throw;
+    return spdlog::info("comparing the disks of the domain {}: {}", uuid, error.what());
+  }
+  const auto is_marked = [&](const Path& disk) {
+    return is_there(mark_beside(disk, uuid, instance));
+  };
+  if (std::ranges::none_of(disks, is_marked)) return;
+  try {
+    refuse_covered_disks(disks, saved);
+    refuse_outdated_overlays(connection, xml.first_child(), saved);
+  } catch (const Error& error) {
+    throw Error(error.kind(), "its own host's definition lacks a change that it has marked: {}",
+                error.what());
   }
 }
 

@@ -21,4 +21,11 @@ void remove_old_marks(virConnectPtr connection, const proto::SavedDomain& saved,
 // Throws Error::kCorrupt if there is a mark beside any of the disks.
 void refuse_marked_disks(const std::set<Path>& disks, const std::string& uuid, uint64_t instance);
 
+// For a host's own definition, which a mark does not stop. Throws Error::kCorrupt if there is a
+// mark, and the definition still has the saved one's disks, and their files show a later snapshot
+// or commit. The host's disk has then gone back to before that. It is for a Connection's call.
+void refuse_lost_change(virConnectPtr connection, const DomainHandle& own,
+                        const proto::SavedDomain& saved, const std::string& uuid,
+                        uint64_t instance);
+
 }  // namespace gangway::guest::libvirt

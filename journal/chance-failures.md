@@ -120,3 +120,8 @@ and had withdrawn this replica until it had checked it again. The small cluster 
 
 `test_a_direct_read_that_begins_after_the_quiet_stop_lands_in_the_pause` failed once in CI, and passed 60 times of 60 afterwards. That was [a defect of the system](bugs/call-to-libvirtd-is-never-sent.md), and could have struck any test that moves a domain.
 The guest's console showed that QEMU had run throughout the 20 s, and libvirtd had logged no wait for a job, so the request could not have reached it.
+
+## A known issue that hangs
+
+CI runs the known issues as a shell's background job, which ignores SIGINT. A script that outlasted its limit was therefore killed without taking its lab down. Each script now starts with that signal's default action.
+With scripts made for the purpose, a known issue that passes, fails in its set-up, is killed, hangs, prints any bytes or leaves a process behind did not fail the run.

@@ -39,7 +39,8 @@ def test_defect_is_gone(script, tmp_path):
     # A pipe would stay open for as long as any process of the script's lab lives.
     with log.open("w") as out:
         child = subprocess.Popen(
-            [HERE / "run", script],
+            # A shell's background job, such as CI's run of the known issues, ignores SIGINT.
+            ["env", "--default-signal=INT", HERE / "run", script],
             cwd=HERE.parents[1],
             stdin=subprocess.DEVNULL,
             stdout=out,

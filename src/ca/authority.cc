@@ -6,6 +6,8 @@
 #include <openssl/x509v3.h>
 #include <sys/file.h>
 
+#include <algorithm>
+#include <array>
 #include <map>
 #include <sstream>
 
@@ -134,6 +136,13 @@ void drop_current(std::vector<uint64_t>& serials, const Path& roles_file) {
   if (other != serials.rend()) serials.erase(std::next(other).base());
 }
 
+// Its keys may be kept elsewhere.
+bool holds_authority(const Path& directory) {
+  return std::ranges::any_of(
+      std::array{"ca.key", "control-ca.key", "issued.txt"},
+      [&](const char* name) { return std::filesystem::exists(directory / name); });
+}
+
 }  // namespace
 
 Authority::Signer Authority::make_signer(const Path& directory, const std::string& name,
@@ -155,6 +164,9 @@ Authority::Signer Authority::make_signer(const Path& directory, const std::strin
 
 Authority::Signer Authority::load_signer(const Path& directory, const std::string& name) {
   if (!std::filesystem::exists(directory / (name + ".key"))) {
+    if (holds_authority(directory))
+      throw Error(Error::kInvalid, "the authority in {} lacks its {}.key", directory.string(),
+                  name);
     throw Error(Error::kInvalid, "{0} holds no authority; make one with: gangway certs init {0}",
                 directory.string());
   }
@@ -163,7 +175,7 @@ Authority::Signer Authority::load_signer(const Path& directory, const std::strin
 }
 
 Authority Authority::create(const Path& directory) {
-  if (std::filesystem::exists(directory / "ca.key")) {
+  if (holds_authority(directory)) {
     throw Error(Error::kConflict, "{} already holds an authority", directory.string());
   }
   std::filesystem::create_directories(directory);

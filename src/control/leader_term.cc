@@ -6,8 +6,8 @@ namespace {
 
 constexpr int kMaxTries = 20;
 constexpr Duration kRepeatInterval = 200ms;
-// In Ledger::elections. Each change expects its revision, so a write to it voids those on their
-// way.
+// In Ledger::elections. Each change and each event expects its revision, so a write to it voids
+// those on their way.
 constexpr std::string_view kFence = "fence";
 
 }  // namespace
@@ -23,7 +23,9 @@ LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Ter
 
 Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event, Held held) {
   if (over()) throw not_leader();  // a store from a backup may still hold this term
+  const auto fence = *raising_of_fence().expect.begin();
   if (event) {
+    transaction.expect.insert(fence);
     proto::EventRecord record;
     record.set_sequence(++last_event_);
     record.set_unix_ms(unix_ms());
@@ -48,6 +50,8 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     written = co_await records_.ledger.write(term_, transaction);
   } catch (const Error& error) {
     if (error.kind() == Error::kConflict) throw not_leader();
+    if (event && error.kind() == Error::kUnknown)
+      unanswered_at_ = std::max(unanswered_at_, fence.second);
     if (held && error.kind() == Error::kUnknown) {
       start("learning the outcome of a write",
             [this, transaction, held] { return repeat_until_answered(transaction); });
@@ -106,21 +110,40 @@ Task<uint64_t> LeaderTerm::settle_events(Duration timeout) {
   };
   const uint64_t last = last_event_;
   co_await event_ended_.until([&] { return settled() >= last; }, now() + timeout);
-  co_return settled();
+  const uint64_t answered_or_given_up = settled();
+  co_await void_unanswered();
+  co_return answered_or_given_up;
 }
 
 Task<> LeaderTerm::settle_changes() {
   const uint64_t last = last_change_;
   co_await change_ended_.until(
       [&] { return open_changes_.empty() || *open_changes_.begin() > last; });
+  co_await void_unanswered();
+}
+
+Task<> LeaderTerm::void_unanswered() {
   const etcd::Revision unanswered_at = unanswered_at_;
   while (raising_of_fence().expect.begin()->second <= unanswered_at)
     co_await write(raising_of_fence());
 }
 
 void LeaderTerm::announce(Event event) {
-  start("logging an event",
-        [this, event]() -> Task<> { co_await write(etcd::Transaction(), event); });
+  start("logging an event", [this, event] { return log(event); });
+}
+
+// A write that is not answered may have been voided, or may have logged the event.
+Task<> LeaderTerm::log(Event event) {
+  for (int tries = 0; tries < kMaxTries; ++tries) {
+    const std::string name = event_name(last_event_ + 1);
+    auto error = co_await try_await(write(etcd::Transaction(), event));
+    for (; error; error = co_await try_await(void_unanswered())) {
+      if (over() || error->kind() != Error::kUnknown) throw Error(*error);
+      co_await sleep(kRepeatInterval);
+    }
+    if (records_.events.find(name) != nullptr) co_return;
+  }
+  throw Error(Error::kUnknown, "the store has not taken it");
 }
 
 void LeaderTerm::start(std::string what, std::function<Task<>()> body) {

@@ -62,6 +62,8 @@ class LeaderTerm {
  private:
   Task<> repeat_until_answered(etcd::Transaction transaction);
   Task<> try_change(Decide decide, Held held);
+  Task<> log(Event event);
+  Task<> void_unanswered();  // afterwards the cache shows all that those writes will ever do
   etcd::Transaction raising_of_fence() const;
 
   Records& records_;
@@ -73,7 +75,7 @@ class LeaderTerm {
   uint64_t last_change_ = 0;
   std::set<uint64_t> open_changes_;
   CondVar change_ended_;
-  // The fence's revision as the latest change expected it that the store has not answered.
+  // The fence's revision as the latest change or event expected it that the store has not answered.
   etcd::Revision unanswered_at_ = -1;
   TaskGroup tasks_;
   bool woken_ = false;

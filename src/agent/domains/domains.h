@@ -22,7 +22,7 @@ class Domains {
         reconciler_(libvirt_, notes_, notices_, unlisted_, ledger, guests),
         watcher_(libvirt_, notes_, notices_, reconciler_, ledger, guests,
                  std::move(reconcile_soon)),
-        hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
+        hooks_(std::move(hooks), data_dir, run_dir, ledger, guests) {}
 
   void route(rack::Member& member, const std::string& answer_key);
   void watch();  // once the guests are adopted

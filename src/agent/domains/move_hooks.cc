@@ -55,11 +55,12 @@ bool can_run(const std::string& program) {
 }
 
 MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
-                     ledger::FencedLedgerClient& ledger)
+                     ledger::FencedLedgerClient& ledger, const LocalGuests& guests)
     : settings_(std::move(settings)),
       directory_(data_dir / "hooks"),
       spare_directory_(run_dir / "hooks"),
-      ledger_(ledger) {
+      ledger_(ledger),
+      guests_(guests) {
   if (settings_.after_move.empty()) return;
   for (const Path& directory : {directory_, spare_directory_}) {
     try {
@@ -115,6 +116,16 @@ void MoveHooks::note_ended(uint64_t move) {
   if (found != pending_.end()) spawn("running a hook", after_move(found->second));
 }
 
+// The record says so only after the move has ended.
+bool MoveHooks::has_stopped_here(const proto::GuestRecord& record) const {
+  if (record.owner() != ledger_.self().host || record.boot_id() != ledger_.self().boot_id ||
+      record.state() != proto::GuestRecord::RUNNING || record.has_move()) {
+    return false;
+  }
+  const auto instance = guests_.domain(record.definition().libvirt().uuid());
+  return !instance || !instance->vmm().is_alive();
+}
+
 Task<> MoveHooks::after_move(proto::HookedMove move) {
   std::optional<proto::GuestRecord> record;
   for (;; co_await sleep(kPollInterval)) {
@@ -122,7 +133,7 @@ Task<> MoveHooks::after_move(proto::HookedMove move) {
     if (!record) break;
     const bool is_arriving =
         ledger::awaits_arrival(*record) && record->uncommitted().move().id() == move.id();
-    if (record->move().id() != move.id() && !is_arriving) break;
+    if (record->move().id() != move.id() && !is_arriving && !has_stopped_here(*record)) break;
   }
   // A domain is never given back after its arrival, so the hook need not wait for the commit.
   const std::string host = record ? record->owner() : "";

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
 #include "proto/rack.pb.h"
 #include "vault/disk.h"
@@ -26,7 +27,7 @@ bool can_run(const std::string& program);  // as a hook; it blocks
 class MoveHooks {
  public:
   MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
-            ledger::FencedLedgerClient& ledger);
+            ledger::FencedLedgerClient& ledger, const LocalGuests& guests);
 
   void start();  // takes over the attempts of earlier daemons
   // For a move that the ledger has as open. Returns why it is vetoed, or an empty text.
@@ -39,6 +40,7 @@ class MoveHooks {
 
  private:
   Task<> after_move(proto::HookedMove move);
+  bool has_stopped_here(const proto::GuestRecord& record) const;
   Task<> write_note(proto::HookedMove move);
   Task<> on_disk(std::function<void()> work);  // which may go on after this has thrown
 
@@ -46,6 +48,7 @@ class MoveHooks {
   const Path directory_;
   const Path spare_directory_;
   ledger::FencedLedgerClient& ledger_;
+  const LocalGuests& guests_;
   const std::shared_ptr<vault::Disk> disk_ = std::make_shared<vault::Disk>();  // of `directory_`
   std::map<uint64_t, proto::HookedMove> pending_;
   CondVar ended_;         // one guest's hooks run in order

@@ -69,6 +69,7 @@ class DomainReconciler {
   Task<> tell_if_redefined(const proto::GuestRecord& record, const proto::DomainNote& note);
   Task<> undefine(std::string guest, std::string uuid);
   Task<bool> was_migrated(const proto::GuestRecord& record);  // away from here, by others
+  Task<> complete_old_note(const proto::GuestRecord& record);
   Task<bool> was_stopped(const proto::GuestRecord& record);
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);

@@ -41,6 +41,11 @@ std::string drain_of_request(const Records& records, const proto::DrainRecord& d
       return event.record.drain();
     }
   }
+  // Hosts may still have that drain's key, and the moves of its id are deleted.
+  if (records.ledger.retired.revision(draft.gang().id()) != 0) {
+    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept",
+                draft.gang().id());
+  }
   const auto* earlier = records.ledger.drains.find(draft.gang().id());
   if (earlier == nullptr) return "";
   if (!std::ranges::equal(earlier->places(), draft.places()))

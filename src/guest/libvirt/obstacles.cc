@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/migration/throttle.h"
 #include "guest/libvirt/ram_blocks.h"
 #include "guest/process/procfs.h"
 
@@ -32,20 +33,23 @@ bool is_first_disk(const std::string& arguments, const Path& file) {
 // A QEMU that has received a paused domain leaves its disks inactive until the domain runs, and
 // QEMU 7.2 crashes if it must save it before that. libvirt cannot be asked about this. But only an
 // active disk has locks on its file's bytes from 200 on, which keep other writers out. A disk that
-// was plugged in later is active from the start, and so says nothing of the others.
-bool may_have_inactive_disks(pid_t pid) {
-  const Path process = fmt::format("/proc/{}", pid);
+// was plugged in later is active from the start, and so says nothing of the others, unless the
+// guest has run.
+bool may_have_inactive_disks(const Process& qemu) {
+  constexpr Duration kFarMoreThanChores = 1s;
+  const Path process = fmt::format("/proc/{}", qemu.pid());
   const std::string arguments = read_file(process / "cmdline");
   if (!absl::StrContains(arguments, "-incoming") || !absl::StrContains(arguments, "-blockdev")) {
     return false;
   }
+  const bool has_run = processor_time(qemu).value_or(0s) > kFarMoreThanChores;
   std::error_code gone;
   for (const auto& file : std::filesystem::directory_iterator(process / "fdinfo", gone)) {
     std::ifstream lines(file.path());
     for (std::string line; std::getline(lines, line);) {
       const bool is_lock = absl::StrContains(line, "OFDLCK ");  // it ends with its last byte
       if (is_lock && std::atoi(&line[line.rfind(' ')]) >= 200 &&
-          is_first_disk(arguments, process / "fd" / file.path().filename())) {
+          (has_run || is_first_disk(arguments, process / "fd" / file.path().filename()))) {
         return false;
       }
     }
@@ -78,7 +82,7 @@ std::string why_state_is_unmovable(int state, const Process& qemu) {
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
   if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
-  if (state == VIR_DOMAIN_PAUSED && may_have_inactive_disks(qemu.pid())) {
+  if (state == VIR_DOMAIN_PAUSED && may_have_inactive_disks(qemu)) {
     return "it arrived here suspended, and QEMU would crash if it were moved before it has run; "
            "`virsh resume` it, if only for a moment";
   }

@@ -59,5 +59,16 @@ TEST_F(RequestIdTest, GivesARepeatTheSameDrain) {
   });
 }
 
+TEST_F(RequestIdTest, IsRefusedOnceItsDrainIsNoLongerKept) {
+  test([&]() -> Task<> {
+    api::DrainRequest numbered = request("r2-h01");
+    numbered.set_request_id(7);
+    const api::Drain first = co_await finish(co_await start(numbered));
+    for (int i = 0; i < 20; ++i) co_await drain("r2-h01");
+    co_await eventually([&] { return control_->ledger.drains.find(first.id()) == nullptr; });
+    EXPECT_EQ(co_await failure_of(start(numbered)), Error::kConflict);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -20,6 +20,14 @@ std::string labels(const std::string& attributes) {
   return "<metadata><x:guest xmlns:x='urn:gangway:guest' " + attributes + "/></metadata>";
 }
 
+TEST(Description, KeepsTheOwnersTextAndNoOtherComment) {
+  const std::string own =
+      "<title> </title><description>a&#13;\nb</description>"
+      "<metadata><a><!-- do not resize --><?pi x?><b> </b></a></metadata>";
+  EXPECT_THAT(print_xml(domain_with(own + "<os><!-- cut --></os>").first_child()),
+              testing::EndsWith(own + "<os/></domain>"));
+}
+
 TEST(Description, HasTheNameSizeAndLabels) {
   const auto guest = read(labels("tenant='t' isolated='true' group='g'"));
   EXPECT_EQ(guest.libvirt().name(), "a & b");

@@ -105,5 +105,15 @@ TEST_F(CredentialsTest, TheAuthorityGuardsItsOwnFiles) {
   }
 }
 
+TEST_F(CredentialsTest, AnAuthorityWhoseKeysAreKeptElsewhereIsNotReplaced) {
+  const Path pki = scratch_ / "pki";
+  for (const char* key : {"control-ca.key", "ca.key"}) {
+    std::filesystem::remove(pki / key);
+    EXPECT_THAT([&] { ca::Authority{pki}; },
+                Fails(Error::kInvalid, std::string("lacks its ") + key));
+    EXPECT_THAT([&] { ca::Authority::create(pki); }, Fails(Error::kConflict, "already"));
+  }
+}
+
 }  // namespace
 }  // namespace gangway::net

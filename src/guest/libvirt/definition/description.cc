@@ -1,5 +1,6 @@
 #include "guest/libvirt/definition/description.h"
 
+#include <absl/strings/str_replace.h>
 #include <sstream>
 
 #include "base/error.h"
@@ -86,12 +87,30 @@ void read_labels(pugi::xml_node labels, proto::GuestDefinition& definition) {
       "its metadata has no valid tenant, isolation or group; `gangway vm label` sets them");
 }
 
+// These are the owner's own words, which libvirt keeps as they are. Anywhere else a comment could
+// cut a text in two, and hide a part of it from a check.
+void restore_owners_text(pugi::xml_node domain, std::string_view text) {
+  constexpr std::array kParts{"metadata", "title", "description"};
+  if (std::ranges::none_of(kParts, [&](const char* part) { return !!domain.child(part); })) return;
+  pugi::xml_document whole;
+  if (!whole.load_buffer(text.data(), text.size(),
+                         pugi::parse_default | pugi::parse_comments | pugi::parse_pi |
+                             pugi::parse_ws_pcdata_single))
+    return;
+  for (const char* part : kParts) {
+    const pugi::xml_node bare = domain.child(part);
+    if (bare && domain.insert_copy_before(whole.child("domain").child(part), bare))
+      domain.remove_child(bare);
+  }
+}
+
 }  // namespace
 
 pugi::xml_document parse_xml(std::string_view text) {
   pugi::xml_document document;
   const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size());
   if (!result) throw Error(Error::kCorrupt, "reading libvirt's XML: {}", result.description());
+  restore_owners_text(document.child("domain"), text);
   return document;
 }
 
@@ -110,7 +129,7 @@ pugi::xml_document parse_foreign_xml(std::string_view text) {
 std::string print_xml(pugi::xml_node element) {
   std::ostringstream text;
   element.print(text, "", pugi::format_raw);
-  return text.str();
+  return absl::StrReplaceAll(text.str(), {{"\r", "&#13;"}});  // a parser would drop it
 }
 
 proto::GuestDefinition read_definition(pugi::xml_node domain) {

@@ -16,6 +16,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
+- **Partly fixed:** [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
@@ -26,8 +27,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
+- [A move drops the comments in a domain's metadata](move-drops-a-definitions-comments.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
-- [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
 - [A note that cannot be read just now is taken for none](unreadable-note-is-taken-for-none.md)
 - [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
 - [A snapshot of the source's copy keeps it paused for ever](snapshot-keeps-the-sources-copy-paused.md)
@@ -106,10 +107,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Open:** [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
 - **Partly fixed:** [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
 - **Partly fixed:** [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
+- **Partly fixed:** [A host with an old disk boots its domain in spite of its own mark](old-disk-boots-past-a-mark.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
 - **Partly fixed:** [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
 - **Partly fixed:** [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
+- [A daemon that is restarted while its host is cut off marks the wrong disks](restarted-daemon-marks-the-new-disks.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
 - [A definition that follows a snapshot keeps the old image's encryption](followed-disk-keeps-the-old-encryption.md)
 - [A destination that loses power boots a moved domain with blank firmware variables](destination-boots-without-firmware-variables.md)
@@ -120,6 +123,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was stopped under an older release is started again](domain-stopped-under-an-older-release-is-started.md)
 - [A domain with many files is booted with the wrong read-only disk](boot-skips-the-wrong-need.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
+- [A host that boots its unpublished definition ends the mark too soon](own-boot-ends-the-mark-too-soon.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
@@ -159,10 +163,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a loss of the store, a returning source destroys a guest that never left](new-store-gets-a-held-domain-destroyed.md)
 - [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
+- [After an upgrade, a backup of the store undefines a domain's only definition](old-note-lets-a-backup-undefine-a-domain.md)
 - [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
 - [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
+- [`certs init` replaces an authority whose key is kept elsewhere](certs-init-replaces-an-authority.md)
 - [`image prune` deletes the image of a guest whose process has just died](prune-deletes-the-image-of-a-dead-guest.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
@@ -194,11 +200,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
-- **Open:** [A host whose disk is both empty and full stays listed as a holder of an image](empty-and-full-disk-keeps-a-replica-listed.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
 - [A field that a host does not know garbles its list of assignments](unknown-field-garbles-a-kept-reply.md)
 - [A host serves a damaged frame, and does not notice](served-damage-starts-no-check.md)
+- [A host whose disk is both empty and full stays listed as a holder of an image](empty-and-full-disk-keeps-a-replica-listed.md)
 - [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - [A host with a hung disk and an `after_move` hook cannot be drained](hung-disk-and-a-hook-stop-a-drain.md)
 - [A late commit names a mirror with an empty disk, which never checks](late-commit-names-an-empty-disk.md)
@@ -206,6 +212,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rebuild crawls behind a drain, and is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
+- [A request id that is used again loses a drain's images](reused-request-id-loses-a-drains-images.md)
 - [A restore waits for ever on a disk that hangs](restore-hangs-on-a-hung-disk.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
 - [After one failed sync, a move never commits](one-failed-sync-and-the-move-never-commits.md)
@@ -250,7 +257,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
-- **Open:** [With several revocation lists and a full disk, etcd misses a revocation](full-disk-keeps-a-revocation-from-etcd.md)
 - **Partly fixed:** [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
@@ -297,6 +303,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One host fills the store](one-host-fills-the-store.md)
 - [Root writes a source's firmware variables through a link](firmware-variables-are-written-through-a-link.md)
 - [Two hostile hosts have a third host's pages put into a guest of theirs](two-hosts-read-a-third-hosts-pages.md)
+- [With several revocation lists and a full disk, etcd misses a revocation](full-disk-keeps-a-revocation-from-etcd.md)
 
 ## A false "safe to switch off" (`safe`)
 
@@ -328,10 +335,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
-- **Open:** [A second loss of power, while a host boots a domain after an old disk, keeps that domain down](second-power-loss-after-an-old-disk.md)
 - **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
+- **Partly fixed:** [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
+- **Partly fixed:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
 - **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
 - **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
 - **Partly fixed:** [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
@@ -351,7 +358,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
 - [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
 - [A domain with about 25 disk files is never taken up](domain-with-many-files-is-never-listed.md)
-- [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
 - [A guest waits for a name that its own host once had](guest-waits-for-its-hosts-former-name.md)
 - [A host refuses to restart its own transient domain](host-refuses-its-own-transient-domain.md)
 - [A host that was cut off takes up a domain that has long left it, and ends its record](late-take-up-ends-a-lost-domains-record.md)
@@ -366,6 +372,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
 - [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
 - [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
+- [A second loss of power, while a host boots a domain after an old disk, keeps that domain down](second-power-loss-after-an-old-disk.md)
 - [A silent host stays live after its record is repaired](host-stays-live-after-its-record-is-repaired.md)
 - [A start that fails ends a lost domain's record](failed-start-ends-a-lost-domains-record.md)
 - [A transient domain that its owner makes anew stays foreign](domain-that-is-made-anew-stays-foreign.md)
@@ -376,6 +383,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a backup is accepted, a later move that fails leaves its guest frozen](later-move-waits-for-a-backups-hosts.md)
 - [After a boot from an old disk, a host no longer trusts its own domain](domain-is-no-longer-native-after-an-old-disk.md)
 - [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
+- [After an upgrade, a host refuses its own transient domain](old-note-keeps-a-transient-domain-down.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
@@ -426,8 +434,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
-- **Open:** [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
 - **Partly fixed:** [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - **Partly fixed:** [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
@@ -438,6 +444,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
+- [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A drain turns a disk's error into a user's suspension](disk-error-becomes-a-suspension.md)
 - [A drain whose client has gone starts late, and undoes an uncordon](slow-drain-request-undoes-an-uncordon.md)
@@ -457,10 +464,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
+- [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)
 - [A write that timed out undoes a later request](late-write-undoes-a-later-request.md)
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
 - [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
+- [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
@@ -477,10 +486,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
 - [The dry run passes the domains of a host whose hook cannot be run](dry-run-misses-a-hook-that-cannot-run.md)
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
+- [The hook is told that a stopped domain has stayed](hook-is-told-that-a-stopped-domain-stayed.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
+- [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
 - [`--cpu nan` stands for the default limit](cpu-nan-stands-for-the-default.md)
 - [`--report $FILE --dry-run` really drains if FILE is not set](report-swallows-the-dry-run.md)

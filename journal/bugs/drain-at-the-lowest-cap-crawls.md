@@ -14,4 +14,4 @@ And the calls for which it is kept took grants from the rest, or were charged to
 
 **What is left.** Pages still get only what the reserve leaves, a sixth of that cap. The shares cannot be lent to them, since a host must be able to use its own at any moment, without asking.
 
-**The test.** `LedgerPacerTest.SmallCallTakesNoRoomBesideTheReserve`, and `tests/defects/cap/thin_cap_is_passed_in_a_full_rack.py`, which runs only with `GANGWAY_SLOW_SCRIPTS=1`
+**The test.** `LedgerPacerTest.SmallCallTakesNoRoomBesideTheReserve`, and `tests/defects/cap/thin_cap_is_passed_in_a_full_rack.py`, which runs only with `GANGWAY_SLOW_SCRIPTS=1`. `drain_at_the_lowest_cap_crawls.py`, beside it, shows what is left.

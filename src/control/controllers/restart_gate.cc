@@ -1,5 +1,6 @@
 #include "control/controllers/restart_gate.h"
 
+#include "ledger/rules/domains.h"
 #include "ledger/rules/guests.h"
 
 namespace gangway::control {
@@ -8,6 +9,13 @@ namespace {
 std::string or_insist(const std::string& awaited, const proto::GuestRecord& guest) {
   return fmt::format("{}; if you are sure that no host runs it or will, run `gangway vm reboot {}`",
                      awaited, guest.definition().name());
+}
+
+// Whether its own host may have had a newer definition than the store has.
+bool may_have_changed_at_home(const proto::GuestRecord& guest) {
+  return guest.restart().origin() == proto::Restart::RECORD &&
+         (guest.restart().is_unconfirmed() ||
+          guest.definition().libvirt().obstacle().starts_with(ledger::kOutdated));
 }
 
 }  // namespace
@@ -55,6 +63,13 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
   if (guest.restart().has_from_backup()) {
     if (std::string awaited = awaited_of_unlisted(guest, *found); !awaited.empty())
       return {.awaited = std::move(awaited)};
+  }
+  if (has_answered && may_have_changed_at_home(guest) && !found->guarded.contains(home) &&
+      !found->defined.contains(home)) {
+    return {.awaited = fmt::format("your word, since {} may have changed it without reporting, and "
+                                   "has lost its definition; if its "
+                                   "disks are as before, run `gangway vm reboot {}`",
+                                   home, guest.definition().name())};
   }
   const std::string only_at_home = why_only_at_home(guest);
   return {.awaited_to_leave = only_at_home.empty() ? of_silent : only_at_home,

@@ -390,3 +390,34 @@ Three small fixes followed that check, so a developer ran `tests/checker/promise
 |---|---|---|
 | `suspend_in_the_pause` | [The known bug](bugs/suspend-in-the-pause-is-lost.md) | H1, H2 |
 | `hung_destination` | A drain ran for 262 s with no commit. Its guests were handed over, and two of their images were then pruned, each of which freed the source of a copy. It gave up 120 s after the second. The rule counts only commits as progress, and has not been changed | E5 |
+
+## The ninth check, of commit `15908963`
+
+A ninth independent checker ran `tests/checker/promises run 12711 --jobs 4`, at loads of about 100 to 200 on 32 cores. It took 29 minutes, and all eighteen runs ended.
+In all: 89186 requests, 174 drains, 488 faults, 1443 commits. No record showed a wrong byte, a lost or doubled guest, a changed outcome or a passed cap.
+
+| round | what happened | promises |
+|---|---|---|
+| `storm_of_control` | **New:** a rack was called safe, and the paused copy of a committed move lived there for 0.9 s more. A source that reports first learns of the commit by a poll, every 2 s. In a script, a source that is cut off keeps its copy, and is called safe. Nothing needs that copy, and drains.md speaks only of moves that are not committed. But the list says "no paused copy" | E1, B1 |
+| `limit_the_cpu` | [Known](bugs/cpu-limit-is-passed-in-a-second.md): a daemon used 0.27 cores in a second under `--cpu 0.25` | E14 |
+| `suspend_in_the_pause` | [Known](bugs/suspend-in-the-pause-is-lost.md): `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+
+A second checker, which shares no code with the first, read the fourteen records that are not campaigns: 1485 arrivals and restores, 1122 answers of "safe", and the uplinks.
+It objected only to the same paused copy. The busiest second had 0.96 of its cap. It caught each of five lies.
+
+Two rules were wrong. Neither objected in this check. Their replacements have tests of their near misses, and object to nothing in the fourteen records of seed 11900 or of this one.
+
+- **E5** counted only commits as progress, although drains.md has always counted handovers. Now a handover counts, and so does the end of its move. That takes in a prune, which frees the source as a commit does, and which drains.md does not name.
+  The limit stays at 180 s. A drain that tries no move and copies no replica now has only 130 s.
+- **G4** demanded that every other guest moves. A coordinator that has never read the record cannot know that guest's group, so moves in groups with rules do depend on it.
+  Such a guest is excused only if the coordinator has restarted since the damage, and its refusal names the record. The unreadable guest itself must now stay where it is.
+  Five more rounds (seed 12712) did not meet that case. In one that killed every control daemon (12713), the old rule objected and the new one did not.
+
+Not mended: no rule holds the 10 s of E5, and no campaign had a resend for A9. The scripts of the known issues were not run.
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 5 | B1 E1 E14 H1 H2 |
+| broken (script) | 22 | A2 A5 A6 A7 A8 A9 A10 B2 B3 B4 C2 C4 D3 D4 E10 F12 H3 H4 H5 H9 I2 I5 |
+| not exercised | 1 | A13 |
+| held | 68 | A1 A3 A4 A11 A12 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D5 D6 E2 E3 E4 E5 E6 E7 E8 E9 E11 E12 E13 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |

@@ -91,13 +91,10 @@ Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs
 
 These come from the last testers and developers, by reading or from one sighting. None has been reproduced, and none has a test.
 
-- A mark that a definition is outdated does not raise `redefinitions`, so a system disk from before that change would pass for the current one.
-- A record that keeps coming and going, as when a domain cannot be taken up, may count as a drain's progress, so that the drain never gives up. That was seen with [a name that has since been mended](bugs/name-with-an-ampersand-is-never-taken-up.md).
 - A drain compares two sums for its progress, so one guest's return could hide another's departure, and it would give up early.
 - `put_if_vacant` takes a failed read for proof that the frame in its way has gone, and a listing skips the whole length of a damaged frame. Either needs a hostile holder that offers frames which overlap.
 - Two members that both died while rejoining, and are both replaced at other addresses, are refused with a message.
 - A domain with a `<transient/>` disk stayed down after a loss of power, since libvirt refused the overlay that was left.
-- One drain ended as not safe, "still tidying up", in the moment in which its host undefined the last domain.
 - In one random load a `virsh suspend` was lost, and was not traced. It may be [the known one](bugs/suspend-in-the-pause-is-lost.md), or [one that is fixed](bugs/suspend-after-the-quiet-stop-is-undone.md).
 - A dry run during a drain once listed a move from a host to itself.
 - A hostile host that is told to boot a transient domain might publish another definition of it. Its first host would check that once, but keep its note that the domain is its own, and trust the definition from then on.

@@ -6,5 +6,5 @@ Cause: stalls. State: fixed.
 **What caused it.** Of the threads that share a connection, one sends and reads for all. Before 10.0, libvirt's library wakes that thread with `g_main_loop_quit()`, which does nothing if the thread is just about to wait.
 The new request then stays unsent until libvirtd says something. Beside a migration's Perform, which lasts until the pause, that may be never. Each event on the job's connection opens that gap, and one comes just as the limit is set. The call that pauses the guest could be lost in the same way.
 **The fix.** A call that has waited for 50 ms beside another asks for libvirtd's version on the same connection, and again at intervals that double up to 1 s. That request takes the lost one along.
-**Its cost.** A few small requests for each slow call. At most 16 are unanswered on a connection.
+**Its cost.** A few small requests for each slow call. At most 16 are unanswered on a connection. libvirtd may now log "Client hit max requests limit" when it is busy.
 **The test.** `Connection.ACallIsSentWhileAnotherWaitsForItsAnswer` holds the waiting thread in that gap. With a preloaded library that does the same in `gangwayd`, the test above failed as in CI, and passes with the fix.

@@ -386,7 +386,11 @@ Task<> DomainWatcher::note_published(const GuestRecord& record, uint64_t stamp) 
 
 proto::ChangeGuest DomainWatcher::describe(const std::string& name,
                                            DomainHost::Description found) const {
-  const bool is_guarded = is_guarded_ && !unguarded_.contains(found.definition.libvirt().uuid());
+  const std::string& uuid = found.definition.libvirt().uuid();
+  // That list may have caught this daemon as it erased a note, and the domain may be back.
+  std::error_code unseen;
+  const bool is_guarded =
+      is_guarded_ && (!unguarded_.contains(uuid) || exists(notes_.notes_dir() / uuid, unseen));
   return take_up_request(name, ledger_.self(), std::move(found), is_guarded);
 }
 

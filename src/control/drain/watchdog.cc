@@ -62,12 +62,22 @@ StallClock::Moves Watchdog::moves_among(const Guests& guests) const {
   return moves;
 }
 
-// A count falls with each handover, each commit, and each replica that has left.
+// A count falls with each handover, each commit, and each replica that has left. A domain that
+// has been started here during the drain counts only once it has moved, since others may come and
+// go for ever.
 std::pair<size_t, size_t> Watchdog::count_things_left() const {
-  size_t records = 0;
-  for (const auto& host : cluster_.records.hosts_in(state_.record))
-    records += cluster_.ledger.guests_of(host).size();
-  return {state_.guests.size() - state_.count(Stage::kGone), records};
+  const Names hosts = cluster_.records.hosts_in(state_.record);
+  const auto counts = [&](const std::string& name) {
+    const proto::GuestRecord* guest = cluster_.ledger.guests.find(name);
+    return guest != nullptr && (guest->began_unix_ms() <= state_.record.started_unix_ms() ||
+                                !hosts.contains(guest->owner()));
+  };
+  size_t leaving = 0, records = 0;
+  for (const auto& [name, entry] : state_.guests)
+    leaving += entry.stage != Stage::kGone && counts(name);
+  for (const auto& host : hosts)
+    records += std::ranges::count_if(cluster_.ledger.guests_of(host), counts);
+  return {leaving, records};
 }
 
 // Those that need one of the drain's hosts, and those that the drain's next moves may be queued

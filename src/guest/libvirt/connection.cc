@@ -20,7 +20,7 @@ using Handle = std::shared_ptr<virConnect>;
 // Between the nudges of a call that waits. The interval doubles.
 constexpr Duration kFirstNudgeAfter = 50ms;
 constexpr Duration kMaxNudgeInterval = 1s;
-constexpr int kMaxUnansweredNudges = 16;
+constexpr size_t kMaxUnansweredNudges = 16;  // on one handle
 
 // Closing waits for libvirtd too.
 void close_soon(virConnectPtr connection) { std::thread(virConnectClose, connection).detach(); }
@@ -46,14 +46,14 @@ struct Connection::State : std::enable_shared_from_this<State> {
   // libvirtd says something, which in a migration's Perform may be never. Any later request takes
   // it along. Under `mutex`.
   void nudge(Handle stuck) {
-    if (running < 2 || !stuck || unanswered_nudges >= kMaxUnansweredNudges) return;
-    std::thread([self = shared_from_this(), stuck = std::move(stuck)] {
+    if (running < 2 || !stuck || nudged.count(stuck.get()) >= kMaxUnansweredNudges) return;
+    std::thread([self = shared_from_this(), stuck] {
       unsigned long version = 0;
       virConnectGetLibVersion(stuck.get(), &version);
       const std::lock_guard lock(self->mutex);
-      --self->unanswered_nudges;
+      self->nudged.erase(self->nudged.find(stuck.get()));
     }).detach();
-    ++unanswered_nudges;
+    nudged.insert(stuck.get());
   }
 
   const std::string uri;
@@ -65,8 +65,8 @@ struct Connection::State : std::enable_shared_from_this<State> {
   std::mutex mutex;
   std::condition_variable returned;
   std::multiset<std::string> overdue;  // under `mutex`: the UUIDs of calls that were given up
-  int running = 0;            // under `mutex`: the calls that use a handle, also those given up
-  int unanswered_nudges = 0;  // under `mutex`
+  int running = 0;  // under `mutex`: the calls that use a handle, also those given up
+  std::multiset<virConnectPtr> nudged;  // under `mutex`: once for each unanswered nudge
 };
 
 Connection::Connection(std::string uri) : state_(std::make_shared<State>(std::move(uri))) {

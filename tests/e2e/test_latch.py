@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import libvirt
@@ -31,7 +32,7 @@ from virt import libvirtd_of, qemu_processes
 pytestmark = [needs_root, pytest.mark.long]
 
 CALL_WITH_FDS = 4  # a type of libvirt's messages
-CONFIRM = 307  # one of its procedures
+LOOK_UP, CONFIRM = 24, 307  # two of its procedures
 
 
 def relay_calls(lab, fleet, change):
@@ -197,6 +198,28 @@ def test_a_spare_copy_is_not_destroyed_because_its_confirm_is_late(lab):
     assert drain.wait(300) == 0
     wait_for(lambda: list(fleet.copies("db").values()) == [RUNNING])
     assert "destroying it instead" not in fleet.log(SOURCE)
+
+
+def test_a_source_stays_safe_while_it_looks_for_a_definition_that_went_with_its_copy(lab):
+    fleet = Fleet(lab)
+    has_ended, connection = threading.Event(), threading.local()
+
+    def delay(procedure, call):
+        """From the copy's end on, other calls overtake each look-up for 2 s."""
+        if procedure == CONFIRM and call.endswith(bytes(4)):
+            has_ended.set()
+        late, now = vars(connection).setdefault("late", []), time.monotonic()
+        if procedure == LOOK_UP and has_ended.is_set():
+            late.append((now + 2, call))
+            return b""
+        return (late.pop(0)[1] if late and late[0][0] < now else b"") + call
+
+    relay_calls(lab, fleet, delay)
+    uuid = fleet.start(SOURCE, "web").UUIDString()
+    fleet.wait_until_listed({"web": SOURCE})
+    note = lab.layout.host(SOURCE).libvirt / "etc/gangway" / uuid
+    lab.drain("r01")
+    wait_for(lambda: lab.gangway("drains", "watch") and not note.exists())
 
 
 def test_the_documented_command_releases_a_copy_without_gangway(lab):

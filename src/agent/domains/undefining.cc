@@ -136,7 +136,6 @@ Task<> DomainReconciler::replace_definition(const proto::GuestRecord& record,
 }
 
 Task<> DomainReconciler::undefine(std::string guest, std::string uuid) {
-  const Listing undefining(undefining_, guest);
   const std::string kept =
       co_await libvirt_.run([&](DomainHost& host) { return host.undefine(uuid); });
   if (!kept.empty())
@@ -190,6 +189,9 @@ Task<> DomainReconciler::settle_definition(std::string uuid, const Record& recor
   if (fate == DefinitionFate::kWait) co_return;
   if (fate == DefinitionFate::kKeep) co_return co_await keep_only_definition(uuid, note);
   if (fate == DefinitionFate::kUndefine) {
+    // If it has gone already, a drain may have called this host safe, which must stay true.
+    std::optional<Listing> undefining;
+    if (definition.exists) undefining.emplace(undefining_, guest);
     co_await undefine(guest, uuid);
   } else if (fate == DefinitionFate::kDisarm && definition.exists) {
     spdlog::warn("it may have been started elsewhere, so it has no autostart here now: guest={}",

@@ -125,3 +125,16 @@ The guest's console showed that QEMU had run throughout the 20 s, and libvirtd h
 
 CI runs the known issues as a shell's background job, which ignores SIGINT. A script that outlasted its limit was therefore killed without taking its lab down. Each script now starts with that signal's default action.
 With scripts made for the purpose, a known issue that passes, fails in its set-up, is killed, hangs, prints any bytes or leaves a process behind did not fail the run.
+
+## With late calls to libvirt
+
+A preloaded library delayed 15 to 40% of the calls that `gangwayd` makes to libvirt, by up to 1 s. In most runs it also delayed its syncs and renames.
+
+| test | cause | cure |
+|---|---|---|
+| two that drain a domain | [A defect of the system](bugs/finished-drain-is-not-safe-for-a-moment.md) | See there |
+| both of `test_domain_volumes.py` | They labelled a domain as soon as it was listed, and one that is still `found` takes no label | They wait until it runs |
+| the lab's `is_alive()` and `kill()`, by reading | Most process ids go to threads. One that got a dead process's id passed for that process, and a signal to it would hit its whole process. `kill()` could also wait for an id's next owner | A thread is no process, and `kill()` compares times of birth |
+| nothing is left after an interruption, by reading | It could wait for an id's next owner | It compares times of birth |
+
+This does not explain [the SIGKILL](promise-check.md) that once ended a daemon. No place was found that signals an id long after its process has ended.

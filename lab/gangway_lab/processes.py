@@ -30,10 +30,18 @@ def _status(pid):
     return _read(pid, "stat").rpartition(b")")[2].split()
 
 
-def is_alive(pid):
+def birth(pid):
+    """When that process began, which tells it from a later owner of its id. None if it has ended."""
     fields = _status(pid)
+    # Most ids go to threads, which have no exit signal. A signal to one would hit its whole process.
+    if not fields or fields[35] == b"-1":
+        return None
     # A process whose first thread has ended is shown as a zombie while the others still run.
-    return bool(fields) and (fields[0] not in b"ZX" or int(fields[17]) > 1)
+    return fields[19] if fields[0] not in b"ZX" or int(fields[17]) > 1 else None
+
+
+def is_alive(pid):
+    return birth(pid) is not None
 
 
 def is_stopped(pid):
@@ -79,8 +87,9 @@ def wait_until(holds, pids):
 
 def kill(pids):
     """Returns once none of them can run."""
-    send(pids, signal.SIGKILL)
-    wait_until(lambda pid: not is_alive(pid), pids)
+    births = {pid: born for pid in pids if (born := birth(pid))}
+    send(births, signal.SIGKILL)
+    wait_until(lambda pid: birth(pid) != births[pid], births)
 
 
 def kill_descendants():

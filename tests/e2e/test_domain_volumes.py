@@ -36,7 +36,7 @@ def start_with_snapshots(lab, fleet, pools):
             libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_DISK_ONLY
             | libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_NO_METADATA,
         )
-    wait_for(lambda: pools.keys() <= lab.vms().keys())
+    wait_for(lambda: pools.keys() <= fleet.running().keys())  # one that is "found" takes no label
     for name in pools:  # a label is published together with the disks as they are now
         lab.gangway("vm", "label", name, "--group", name)
     wait_for(lambda: all(lab.vms()[name]["group"] == name for name in pools))

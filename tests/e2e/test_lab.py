@@ -68,10 +68,10 @@ def test_nothing_is_left_after_an_interruption(lab, number):
     command = [BIN / "gangway-lab", "run", lab.write(scenario(cap="2Mbps")), "--ext4"]
     running = subprocess.Popen(command, env=os.environ | {"GANGWAY_LAB_SCRATCH": str(scratch)})
     wait_for(lambda: any(file.stat().st_size for file in scratch.glob("*/hosts/*/arrivals")))
-    started = list(processes.descendants(running.pid))
+    births = {pid: processes.birth(pid) for pid in processes.descendants(running.pid)}
     running.send_signal(number)
     assert running.wait(60) != 0
-    wait_for(lambda: not any(map(processes.is_alive, started)))
+    wait_for(lambda: not any(born and processes.birth(pid) == born for pid, born in births.items()))
     assert not list(scratch.iterdir())
     backing_files = Path("/sys/block").glob("loop*/loop/backing_file")
     assert str(scratch) not in subprocess.getoutput(

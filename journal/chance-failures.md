@@ -132,7 +132,7 @@ A preloaded library delayed 15 to 40% of the calls that `gangwayd` makes to libv
 
 | test | cause | cure |
 |---|---|---|
-| two that drain a domain | [A defect of the system](bugs/finished-drain-is-not-safe-for-a-moment.md) | See there |
+| two that drain a domain, three times | [A defect of the system](bugs/finished-drain-is-not-safe-for-a-moment.md) | See there |
 | both of `test_domain_volumes.py` | They labelled a domain as soon as it was listed, and one that is still `found` takes no label | They wait until it runs |
 | the lab's `is_alive()` and `kill()`, by reading | Most process ids go to threads. One that got a dead process's id passed for that process, and a signal to it would hit its whole process. `kill()` could also wait for an id's next owner | A thread is no process, and `kill()` compares times of birth |
 | nothing is left after an interruption, by reading | It could wait for an id's next owner | It compares times of birth |

@@ -32,7 +32,7 @@ from virt import libvirtd_of, qemu_processes
 pytestmark = [needs_root, pytest.mark.long]
 
 CALL_WITH_FDS = 4  # a type of libvirt's messages
-LOOK_UP, CONFIRM = 24, 307  # two of its procedures
+LOOK_UP, LIST, CONFIRM = 24, 273, 307  # some of its procedures
 
 
 def relay_calls(lab, fleet, change):
@@ -200,25 +200,34 @@ def test_a_spare_copy_is_not_destroyed_because_its_confirm_is_late(lab):
     assert "destroying it instead" not in fleet.log(SOURCE)
 
 
-def test_a_source_stays_safe_while_it_looks_for_a_definition_that_went_with_its_copy(lab):
-    fleet = Fleet(lab)
-    has_ended, connection = threading.Event(), threading.local()
+@pytest.mark.parametrize("confirm_is_late", [False, True])
+def test_a_source_stays_safe_while_it_looks_for_what_has_gone(lab, confirm_is_late):
+    fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
+    wakes, has_ended, connection = threading.Event(), threading.Event(), threading.local()
 
     def delay(procedure, call):
-        """From the copy's end on, other calls overtake each look-up for 2 s."""
+        """From the copy's end on, the daemon's lists overtake each look-up beside them for 2 s."""
         if procedure == CONFIRM and call.endswith(bytes(4)):
+            wakes.wait()
             has_ended.set()
-        late, now = vars(connection).setdefault("late", []), time.monotonic()
-        if procedure == LOOK_UP and has_ended.is_set():
-            late.append((now + 2, call))
+        if procedure == LIST:
+            late = vars(connection).setdefault("late", [])
+            return (late.pop(0)[1] if late and late[0][0] < time.monotonic() else b"") + call
+        if procedure == LOOK_UP and has_ended.is_set() and hasattr(connection, "late"):
+            connection.late.append((time.monotonic() + 2, call))
             return b""
-        return (late.pop(0)[1] if late and late[0][0] < now else b"") + call
+        return call
 
     relay_calls(lab, fleet, delay)
-    uuid = fleet.start(SOURCE, "web").UUIDString()
-    fleet.wait_until_listed({"web": SOURCE})
+    lab.layout.guests.mkdir(exist_ok=True)
+    (volume := lab.layout.guests / "volume").write_bytes(bytes(1 << 20))
+    uuid = fleet.start(SOURCE, "db", devices=disk(volume)).UUIDString()
+    fleet.wait_until_listed({"db": SOURCE})
+    drain = lab.start_drain("r01")
+    wait_for(lambda: not confirm_is_late or "another migration job" in fleet.log(SOURCE))
+    wakes.set()
+    assert drain.wait(300) == 0
     note = lab.layout.host(SOURCE).libvirt / "etc/gangway" / uuid
-    lab.drain("r01")
     wait_for(lambda: lab.gangway("drains", "watch") and not note.exists())
 
 

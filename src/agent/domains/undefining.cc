@@ -49,7 +49,10 @@ Task<> DomainReconciler::destroy(std::shared_ptr<guest::LocalGuest> instance,
     };
     co_await try_await(prepare());  // else it is undefined later
   }
-  const Listing undefining(undefining_, instance->name());
+  // A drain may have called this host safe if both the copy and its definition have gone already.
+  std::optional<Listing> undefining;
+  if (!kept.empty() || instance->vmm().is_alive())
+    undefining.emplace(undefining_, instance->name());
   instance->vmm().set_undefines(!kept.empty());
   co_await guests_.destroy(instance);
   if (kept.empty()) co_return;

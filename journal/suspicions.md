@@ -94,7 +94,11 @@ These come from the last testers and developers, by reading or from one sighting
 - A drain compares two sums for its progress, so one guest's return could hide another's departure, and it would give up early.
 - `put_if_vacant` takes a failed read for proof that the frame in its way has gone, and a listing skips the whole length of a damaged frame. Either needs a hostile holder that offers frames which overlap.
 - Two members that both died while rejoining, and are both replaced at other addresses, are refused with a message.
-- A domain with a `<transient/>` disk stayed down after a loss of power, since libvirt refused the overlay that was left.
 - In one random load a `virsh suspend` was lost, and was not traced. It may be [the known one](bugs/suspend-in-the-pause-is-lost.md), or [one that is fixed](bugs/suspend-after-the-quiet-stop-is-undone.md).
 - A dry run during a drain once listed a move from a host to itself.
 - A hostile host that is told to boot a transient domain might publish another definition of it. Its first host would check that once, but keep its note that the domain is its own, and trust the definition from then on.
+- A daemon that is killed between writing libvirt's hook and sending libvirtd its SIGHUP may leave the hook inactive until libvirtd restarts.
+- A transient domain's mark may be 3 s late while an earlier look waits for the store.
+- A torn line in `issued.txt` may hide all later certificates from `certs revoke`. A `revoked.pem` that fails to load once may not be read again until it changes.
+- After a restore the events' numbers go back, so a follower may miss the new ones.
+- A post-copy `virsh migrate --dname` that takes over 5 s may raise `doubled`.

@@ -75,6 +75,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A restart starts a guest that runs already (`doubled`)
 
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
+- **Open:** [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
 - **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
@@ -106,6 +107,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
 - **Partly fixed:** [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
+- **Partly fixed:** [A host that has been set up anew boots an old definition](reinstalled-host-boots-an-old-definition.md)
 - **Partly fixed:** [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
 - **Partly fixed:** [A host with an old disk boots its domain in spite of its own mark](old-disk-boots-past-a-mark.md)
 - **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
@@ -307,6 +309,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
+- **Open:** [A rack is called safe while the spare copy of a committed move is paused there](safe-with-a-spare-copy-left.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
 - [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
@@ -335,10 +338,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
+- **Open:** [A host refuses its own domain after a backup that it could not publish](unpublished-backup-keeps-a-domain-down.md)
+- **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
+- **Open:** [After an upgrade, a host refuses its own transient domain](old-note-keeps-a-transient-domain-down.md)
 - **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - **Partly fixed:** [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
-- **Partly fixed:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
 - **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
 - **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
 - **Partly fixed:** [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
@@ -383,7 +389,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a backup is accepted, a later move that fails leaves its guest frozen](later-move-waits-for-a-backups-hosts.md)
 - [After a boot from an old disk, a host no longer trusts its own domain](domain-is-no-longer-native-after-an-old-disk.md)
 - [After an aborted move, a domain that `virsh migrate` brings to the same host can be forgotten](aborted-move-hides-a-later-migration.md)
-- [After an upgrade, a host refuses its own transient domain](old-note-keeps-a-transient-domain-down.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
@@ -422,6 +427,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
+- [A stalled drain never gives up while domains come and go](short-lived-domains-keep-a-drain-running.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
@@ -444,8 +450,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
+- [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A drain that has finished as safe is not safe for a moment](finished-drain-is-not-safe-for-a-moment.md)
 - [A drain turns a disk's error into a user's suspension](disk-error-becomes-a-suspension.md)
 - [A drain whose client has gone starts late, and undoes an uncordon](slow-drain-request-undoes-an-uncordon.md)
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)

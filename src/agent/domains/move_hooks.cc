@@ -16,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 250ms;
+// A host whose disk is full cannot report that a domain has stopped.
+constexpr Duration kMaxWaitForReportOfStop = 10s;
 
 std::vector<std::string> environment_of(const proto::HookedMove& move, const std::string& source) {
   return {"GANGWAY_GUEST=" + move.guest(),
@@ -128,12 +130,17 @@ bool MoveHooks::has_stopped_here(const proto::GuestRecord& record) const {
 
 Task<> MoveHooks::after_move(proto::HookedMove move) {
   std::optional<proto::GuestRecord> record;
-  for (;; co_await sleep(kPollInterval)) {
+  for (Time stopped_since = Time::max();; co_await sleep(kPollInterval)) {
     record = co_await ledger_.retry_until_answered(ledger::confirm_request(move.guest()));
     if (!record) break;
     const bool is_arriving =
         ledger::awaits_arrival(*record) && record->uncommitted().move().id() == move.id();
-    if (record->move().id() != move.id() && !is_arriving && !has_stopped_here(*record)) break;
+    if (record->move().id() == move.id() || is_arriving) continue;
+    if (!has_stopped_here(*record)) break;
+    stopped_since = std::min(stopped_since, now());
+    if (now() - stopped_since < kMaxWaitForReportOfStop) continue;
+    record.reset();
+    break;
   }
   // A domain is never given back after its arrival, so the hook need not wait for the commit.
   const std::string host = record ? record->owner() : "";

@@ -55,8 +55,6 @@ class DomainReconciler {
   void forget_left_arrivals(const std::string& guest, const Record& record);
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
-  bool has_note_of_earlier_life(const proto::GuestRecord& record) const;
-  Task<Record> catch_up_with(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
   // `has_begun`: an earlier try may have written the definition that is there.
   Task<> require_known_to_libvirt(std::string uuid);

@@ -102,24 +102,6 @@ bool was_booting(const proto::DomainNote& note, const GuestRecord& record) {
          note.last_run() != 0 && note.last_run() == record.last_run();
 }
 
-bool is_of_earlier_life(const proto::DomainNote& note, const GuestRecord& record,
-                        const ledger::Self& self, uint64_t history) {
-  const proto::Restart& restart = record.restart();
-  const bool is_lost = record.state() == GuestRecord::STOPPED ||
-                       record.state() == GuestRecord::BOOTING ||
-                       (record.state() == GuestRecord::RUNNING && record.boot_id() != self.boot_id);
-  // Any host can claim the UUID, so this one must have run that life, and have described it.
-  const bool is_own = record.owner() == self.host && record.defined_by() == self.host &&
-                      (restart.home().empty() || restart.home() == self.host) &&
-                      record.last_run() != 0 && !restart.is_unguarded() &&
-                      !record.has_uncommitted() && !record.has_only_definition();
-  const bool is_older = history != 0 && note.history() == history && !restart.has_from_backup() &&
-                        note.began_unix_ms() != 0 && note.began_unix_ms() < record.began_unix_ms();
-  return is_lost && is_own && is_older && note.first_instance() != record.first_instance() &&
-         note.guest() == record.definition().name() && note.boot_id() != self.boot_id &&
-         !note.is_only_definition();
-}
-
 proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
                                    guest::DomainHost::Description found, bool is_guarded) {
   proto::ChangeGuest change;

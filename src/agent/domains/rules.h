@@ -62,12 +62,6 @@ bool has_newest_definition(const proto::DomainNote* note, const proto::GuestReco
 // nowhere since.
 bool was_booting(const proto::DomainNote& note, const proto::GuestRecord& record);
 
-// Whether this host's disk has gone back to an earlier life of the domain that it has just lost.
-// The note is of the record's UUID. A store from a backup looks much the same, but its definition
-// is then the older one. So both the store's `history` and its clock must speak for the record.
-bool is_of_earlier_life(const proto::DomainNote& note, const proto::GuestRecord& record,
-                        const ledger::Self& self, uint64_t history);
-
 // `is_guarded`: as DomainHost::install_guard() makes it.
 proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
                                    guest::DomainHost::Description found, bool is_guarded);

@@ -145,26 +145,6 @@ Task<> DomainReconciler::undefine(std::string guest, std::string uuid) {
     notices_.add(guest, "undefined", "it has left this host; a copy is in " + kept);
 }
 
-bool DomainReconciler::has_note_of_earlier_life(const proto::GuestRecord& record) const {
-  const proto::DomainNote* note = notes_.find(record.definition().libvirt().uuid());
-  return note != nullptr && is_of_earlier_life(*note, record, self_, ledger_.unfenced().history());
-}
-
-// Makes the note one of the record's life, with no instance, so that the saved definition is
-// booted. This try fails, since the coordinator may have relied on the old note, and not waited for
-// silent hosts.
-Task<DomainReconciler::Record> DomainReconciler::catch_up_with(proto::GuestRecord record) {
-  proto::DomainNote note;
-  note.set_guest(record.definition().name());
-  note.set_first_instance(record.first_instance());
-  note.set_boot_id(self_.boot_id);
-  note.set_epoch(record.epoch());
-  note.set_is_spare(true);
-  co_await notes_.write(record.definition().libvirt().uuid(), note, DomainNotes::Permit::kWithdraw);
-  co_return co_await ledger_.report(record, proto::ChangeGuest::Report::FAILED,
-                                    "its own disk is from before the domain's last start");
-}
-
 Task<> DomainReconciler::settle_definition(std::string uuid, const Record& record) {
   if (notes_.find(uuid) == nullptr) co_return;
   const proto::DomainNote note = *notes_.find(uuid);
@@ -184,9 +164,6 @@ Task<> DomainReconciler::settle_definition(std::string uuid, const Record& recor
     }
     definition.is_redefined = is_redefined(host, uuid, note);
   });
-  const bool awaits_boot = record && record->definition().libvirt().uuid() == uuid &&
-                           !definition.active && has_note_of_earlier_life(*record);
-  if (awaits_boot) co_return;
   const DefinitionFate fate =
       fate_of_definition(definition, note, record ? &*record : nullptr, self_);
   if (fate == DefinitionFate::kWait) co_return;

@@ -11,10 +11,14 @@ std::string or_insist(const std::string& awaited, const proto::GuestRecord& gues
                      awaited, guest.definition().name());
 }
 
-// Whether its own host may have had a newer definition than the store has.
+// Whether its own host has had its definition, and perhaps a newer one than the store has. A host
+// that has not described it may have lost it as it arrived. After a first try to start it there,
+// its note may lack an instance.
 bool may_have_changed_at_home(const proto::GuestRecord& guest) {
-  return guest.restart().origin() == proto::Restart::RECORD &&
-         (guest.restart().is_unconfirmed() ||
+  const proto::Restart& restart = guest.restart();
+  return restart.origin() == proto::Restart::RECORD && restart.home().empty() &&
+         !restart.is_unguarded() && guest.defined_by() == guest.owner() &&
+         (restart.is_unconfirmed() ||
           guest.definition().libvirt().obstacle().starts_with(ledger::kOutdated));
 }
 

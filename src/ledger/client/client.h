@@ -50,10 +50,6 @@ class Client {
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 
   bool has_mark() const { return mark_.get().store() != 0; }
-  // Names the store, and changes whenever another or a backup is accepted. It is 0 without a mark.
-  uint64_t history() const {
-    return mark_.get().store() + mark_.get().accepted_in() + mark_.get().losses();
-  }
   // The last mark that this daemon has given up for a store that an administrator accepted.
   const std::optional<proto::StoreMark>& former_mark() const { return former_mark_; }
 

@@ -1,29 +1,21 @@
-"""A transient domain with a local disk has a note as 3253054 wrote it: with no epoch, and no word that it was taken up
-here. The daemon must complete it. Without the epoch, a record from a backup would pass for a later one, and the domain
-would be undefined. Without the other, its own host would refuse it after a loss of power.
+"""A domain has a note as 3253054 wrote it, with no epoch. The daemon must add that. Without it, a record from a backup
+would pass for a later one, and the domain would be undefined. The note must not come to say that the domain is native:
+that release did not note whose XML it was.
 """
 
-# Breaks: B4 C4 H4
+# Breaks: B4
 
-from disk_jobs import disk_xml
-from domains import xml
-from small import A, image, run, soon, var_lib
-
-LATER_FIELDS = bytes.fromhex("a01f01a81f01")  # 500: epoch 1; 501: native
+from old_note import EPOCH, NATIVE, make_note_old
+from small import A, run, soon
 
 
 def case(lab, fleet):
-    image(var_lib(lab, A) / "libvirt/images/web.img")
-    definition = xml("web", devices=disk_xml("/var/lib/libvirt/images/web.img"))
-    uuid = fleet.connection(A).createXML(definition).UUIDString()
-    fleet.wait_until_listed({"web": A})
-    note = lab.layout.host(A).libvirt / "etc/gangway" / uuid
-    lab.command("strike", "kill", A)
-    assert LATER_FIELDS in note.read_bytes(), note.read_bytes().hex()
-    note.write_bytes(note.read_bytes().replace(LATER_FIELDS, b""))
-    lab.command("undo", "kill")
-    is_complete = soon(lambda: LATER_FIELDS in note.read_bytes(), 120)
-    return not is_complete, f"its note is {note.read_bytes().hex()}"
+    note = make_note_old(lab, fleet, fleet.start(A, "web"))
+    has_epoch = soon(lambda: EPOCH in note.read_bytes(), 120)
+    return (
+        not has_epoch or EPOCH + NATIVE in note.read_bytes(),
+        f"its note is {note.read_bytes().hex()}",
+    )
 
 
 run(case)

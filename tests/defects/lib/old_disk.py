@@ -10,7 +10,7 @@ from harness import wait_for
 def _folders(lab, host):
     files = lab.layout.host(host)
     live = {"etc": files.libvirt / "etc", "lib": files.libvirt / "lib", "data": files.data_dir}
-    return {folder: lab.folder / f"old-{name}" for name, folder in live.items()}
+    return {folder: lab.folder / f"old-{host}-{name}" for name, folder in live.items()}
 
 
 def save_disk(lab, host):

@@ -154,27 +154,6 @@ TEST(DomainNotes, ShowABootThatWasCutShortOnlyIfTheGuestHasNotRunSince) {
   EXPECT_FALSE(shows("instance: 0", "instance: 5"));  // the spare of a lost note
 }
 
-TEST(DomainNotes, AreOfAnEarlierLifeOnlyIfTheStoreHasNotGoneBack) {
-  const auto is_earlier = [](const std::string& in_note, const std::string& in_record) {
-    const std::string old = "boot_id: 'earlier' began_unix_ms: 10 history: 7 " + in_note;
-    const std::string lost =
-        "state: STOPPED first_instance: 9 last_run: 9 defined_by: 'a' began_unix_ms: 20 " +
-        in_record;
-    return is_of_earlier_life(*note(old.c_str()), *record(lost.c_str()), kSelf, 7);
-  };
-  EXPECT_TRUE(is_earlier("", ""));
-  EXPECT_TRUE(is_earlier("", "state: BOOTING restart { home: 'a' }"));
-  EXPECT_TRUE(is_earlier("", "state: RUNNING boot_id: 'lost'"));
-  for (const char* in_note : {"history: 8", "began_unix_ms: 30", "began_unix_ms: 0", "guest: 'x'",
-                              "first_instance: 9", "boot_id: 'boot'", "is_only_definition: true"})
-    EXPECT_FALSE(is_earlier(in_note, "")) << in_note;
-  for (const char* in_record :
-       {"state: RUNNING", "state: FAILED", "state: FOUND", "owner: 'b'", "defined_by: 'b'",
-        "last_run: 0", "began_unix_ms: 0", "restart { home: 'b' }", "restart { from_backup {} }",
-        "restart { is_unguarded: true }", "uncommitted {}", "only_definition {}"})
-    EXPECT_FALSE(is_earlier("", in_record)) << in_record;
-}
-
 TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
   for (const std::string& name :
        std::vector<std::string>{"web", "my vm #1", "-x", "...", "été", std::string(200, 'n')}) {

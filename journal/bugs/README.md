@@ -338,6 +338,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
 - **Open:** [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
 - **Open:** [A host refuses its own domain after a backup that it could not publish](unpublished-backup-keeps-a-domain-down.md)
 - **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)

@@ -121,7 +121,8 @@ void MoveHooks::note_ended(uint64_t move) {
 // The record says so only after the move has ended.
 bool MoveHooks::has_stopped_here(const proto::GuestRecord& record) const {
   if (record.owner() != ledger_.self().host || record.boot_id() != ledger_.self().boot_id ||
-      record.state() != proto::GuestRecord::RUNNING || record.has_move()) {
+      record.state() != proto::GuestRecord::RUNNING || record.has_move() ||
+      guests_.unadopted().contains(record.definition().name())) {
     return false;
   }
   const auto instance = guests_.domain(record.definition().libvirt().uuid());

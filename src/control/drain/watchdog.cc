@@ -36,7 +36,10 @@ void Watchdog::observe() {
   next_look_ = now() + kLookInterval;
   // Each count goes by itself, since one guest may come back just as another leaves.
   const auto left = count_things_left(), before = std::exchange(things_left_, left);
-  if (left.first < before.first || left.second < before.second) state_.stall.restart(now());
+  const size_t handed_over = count_handed_over();
+  if (handed_over > std::exchange(handed_over_, handed_over) || left.first < before.first ||
+      left.second < before.second)
+    state_.stall.restart(now());
 
   const Guests awaited = awaited_guests();
   state_.stall.tick(now(), moves_among(awaited));
@@ -78,6 +81,14 @@ std::pair<size_t, size_t> Watchdog::count_things_left() const {
   for (const auto& host : hosts)
     records += std::ranges::count_if(cluster_.ledger.guests_of(host), counts);
   return {leaving, records};
+}
+
+// That takes in the domains that count_things_left() leaves out.
+size_t Watchdog::count_handed_over() const {
+  return std::ranges::count_if(cluster_.records.uncommitted(), [&](const std::string& name) {
+    return state_.guests.contains(name) &&
+           !cluster_.records.covers(state_.record, cluster_.ledger.guests.find(name)->owner());
+  });
 }
 
 // Those that need one of the drain's hosts, and those that the drain's next moves may be queued

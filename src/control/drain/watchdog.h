@@ -19,6 +19,7 @@ class Watchdog {
 
   void observe();
   std::pair<size_t, size_t> count_things_left() const;
+  size_t count_handed_over() const;
   Guests awaited_guests() const;
   StallClock::Moves moves_among(const Guests& guests) const;
   Task<> ask_hosts(Names hosts);
@@ -29,6 +30,7 @@ class Watchdog {
   Time next_look_;
   Time next_question_;
   std::pair<size_t, size_t> things_left_;
+  size_t handed_over_ = 0;
   double shares_sent_ = 0;  // by the open moves
   SoleTask giving_up_;
 };

@@ -138,3 +138,10 @@ A preloaded library delayed 15 to 40% of the calls that `gangwayd` makes to libv
 | nothing is left after an interruption, by reading | It could wait for an id's next owner | It compares times of birth |
 
 This does not explain [the SIGKILL](promise-check.md) that once ended a daemon. No place was found that signals an id long after its process has ended.
+
+## A libvirtd that crashes
+
+`test_the_image_of_a_domain_that_is_destroyed_in_its_move_is_not_put_back` failed once, under load: libvirtd 9.0 died in its `virsh destroy`. It did not recur in 60 runs.
+It did in 8 of 12 in which QEMU was stopped first and then killed, so that it could not report its migration as failed. A debugger showed a segmentation fault under `qemuMigrationSrcPerform()`, after the domain had ended.
+`virsh migrate` makes the same call, but was not tried. Gangway had done the right thing in the run that failed.
+The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. What they demand of Gangway is the same, and each passes when the crash is forced.

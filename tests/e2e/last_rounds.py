@@ -5,6 +5,7 @@ import json
 import struct
 import tomllib
 
+import libvirt
 from domains import Fleet, disk
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
@@ -91,3 +92,13 @@ def in_last_rounds(lab, guest, max_pause="60s"):
     with after_quiet_stop(lab, guest.name, max_pause) as held:
         wait_for(lambda: guest.domain.jobStats().get("memory_processed"), 120)
         yield held
+
+
+def destroy_in_its_move(domain):
+    """libvirtd 9.0 crashes now and then in the migration's Perform, once it has ended the domain.
+    So what follows must hold with libvirtd and without."""
+    try:
+        domain.destroy()
+    except libvirt.libvirtError:
+        if domain.connect().isAlive():
+            raise

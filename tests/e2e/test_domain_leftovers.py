@@ -8,7 +8,7 @@ import pytest
 from domains import Fleet, disk, xml
 from gangway_lab import processes
 from harness import needs_root, wait_for
-from last_rounds import SOURCE, Guest, in_last_rounds, patient_fleet
+from last_rounds import SOURCE, Guest, destroy_in_its_move, in_last_rounds, patient_fleet
 from test_domain_disks import image, qcow2
 from test_domain_images import drain_held, replace, writes_to
 from test_domain_owners import Guest as OwnedGuest
@@ -65,7 +65,7 @@ def test_the_image_of_a_domain_that_is_destroyed_in_its_move_is_not_put_back(lab
     with in_last_rounds(lab, guest):
         replace(path)
         restored = path.stat()
-        guest.domain.destroy()
+        destroy_in_its_move(guest.domain)
     wait_for(lambda: "was replaced or deleted" in fleet.log(SOURCE), 120)
     assert os.path.samestat(path.stat(), restored)
 

@@ -7,6 +7,7 @@ and not that they have `stayed` on this host. With `control` the drain is cancel
 import sys
 
 from harness import wait_for
+from last_rounds import destroy_in_its_move
 from small import A, in_last_rounds, patient, run, with_breakpoints
 
 STOPS = "control" not in sys.argv
@@ -22,15 +23,11 @@ def case(lab, fleet):
     with_breakpoints(lab, "web")
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
-    with in_last_rounds(lab, fleet, "web", "r01") as drain:
-        domain.destroy() if STOPS else lab.gangway("drains", "cancel")
-    drain.wait(150)
-    wait_for(records.read_text)
-    told = records.read_text().split("\n")[:-1]
-    return (
-        STOPS != (told[-1].strip() == "stopped"),
-        f"the hook was told {told}; libvirt has {fleet.copies('web')}",
-    )
+    with in_last_rounds(lab, fleet, "web", "r01"):
+        earlier = len(records.read_text())
+        destroy_in_its_move(domain) if STOPS else lab.gangway("drains", "cancel")
+    told = wait_for(lambda: records.read_text()[earlier:]).split()
+    return told != (["stopped"] if STOPS else ["stayed", A]), f"the hook was told {told}"
 
 
 run(case)

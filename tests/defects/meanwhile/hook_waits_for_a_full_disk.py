@@ -6,6 +6,7 @@ With `control` that disk has room.
 
 import sys
 
+from last_rounds import destroy_in_its_move
 from small import A, in_last_rounds, patient, run, soon, with_breakpoints
 from small_etc import fill, small_etc
 
@@ -24,7 +25,7 @@ def case(lab, fleet):
         with in_last_rounds(lab, fleet, "web", "r01"):
             if "control" not in sys.argv:
                 fill(filler)
-            domain.destroy()
+            destroy_in_its_move(domain)
         told = soon(records.read_text, 120)
         return (told or "").split() != ["stopped"], f"the hook was told {told!r}"
 

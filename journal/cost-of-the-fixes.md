@@ -45,7 +45,7 @@ which fix causes that is not known. The comparison at 500 Mbps was not repeated.
 
 In one run of `standard`, Gangway reported a longest pause of 722 ms where the lab measured 315 ms. That is not explained.
 
-## At `e62f8c41`, the last change of the code
+## At `e62f8c41`
 
 These were timed in the same way, on a fresh machine of 32 cores. Every audit passed.
 
@@ -61,3 +61,5 @@ These were timed in the same way, on a fresh machine of 32 cores. Every audit pa
 | | `e62f8c41` | 6.18, 6.17, 6.31 | 1,105, 1,106, 1,105 | 98, 97, 85 | 292, 290, 296 |
 
 The costs are as they were: by the medians, none in `standard`, 12% for six domains and **50% for 24**. The machine lost about 4 cores to its host during the drain of 10.10 s.
+
+The fixes that followed were not timed.

@@ -381,7 +381,7 @@ All 33 scripts of the known issues were run once, and each showed its defect.
 | not exercised | 1 | A13 |
 | held | 65 | A1 A3 A4 A11 A12 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D5 D6 E2 E4 E5 E6 E7 E8 E9 E12 E13 E15 E16 F1 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
 
-## The same checker, on the final code
+## The same checker, on `e62f8c41`
 
 Three small fixes followed that check, so a developer ran `tests/checker/promises run 11900 --jobs 6` on the code of `e62f8c41`. All eighteen runs ended: 98462 requests, 163 drains, 492 faults, 1351 commits.
 70 promises held, 22 are broken by a script that is expected to fail, 3 were objected to in a record, and A13 was not exercised. There were two objections:
@@ -398,14 +398,14 @@ In all: 89186 requests, 174 drains, 488 faults, 1443 commits. No record showed a
 
 | round | what happened | promises |
 |---|---|---|
-| `storm_of_control` | **New:** a rack was called safe, and the paused copy of a committed move lived there for 0.9 s more. A source that reports first learns of the commit by a poll, every 2 s. In a script, a source that is cut off keeps its copy, and is called safe. Nothing needs that copy, and drains.md speaks only of moves that are not committed. But the list says "no paused copy" | E1, B1 |
+| `storm_of_control` | [New](bugs/safe-with-a-spare-copy-left.md): a rack was called safe, and the paused copy of a committed move lived there for 0.9 s more. A source that reports first learns of the commit by a poll, every 2 s. In a script, a source that is cut off keeps its copy, and is called safe. Nothing needs that copy, and drains.md speaks only of moves that are not committed. But the list says "no paused copy" | E1, B1 |
 | `limit_the_cpu` | [Known](bugs/cpu-limit-is-passed-in-a-second.md): a daemon used 0.27 cores in a second under `--cpu 0.25` | E14 |
 | `suspend_in_the_pause` | [Known](bugs/suspend-in-the-pause-is-lost.md): `virsh suspend` succeeded, and the domain ran on | H1, H2 |
 
 A second checker, which shares no code with the first, read the fourteen records that are not campaigns: 1485 arrivals and restores, 1122 answers of "safe", and the uplinks.
 It objected only to the same paused copy. The busiest second had 0.96 of its cap. It caught each of five lies.
 
-Two rules were wrong. Neither objected in this check. Their replacements have tests of their near misses, and object to nothing in the fourteen records of seed 11900 or of this one.
+Two rules were taken for wrong, and were replaced. The next check found the replacements less strict, so **the old rules are back**. Neither objected in this check. The replacements had tests of their near misses, and objected to nothing in the fourteen records of seed 11900 or of this one.
 
 - **E5** counted only commits as progress, although drains.md has always counted handovers. Now a handover counts, and so does the end of its move. That takes in a prune, which frees the source as a commit does, and which drains.md does not name.
   The limit stays at 180 s. A drain that tries no move and copies no replica now has only 130 s.
@@ -421,3 +421,32 @@ Not mended: no rule holds the 10 s of E5, and no campaign had a resend for A9. T
 | broken (script) | 22 | A2 A5 A6 A7 A8 A9 A10 B2 B3 B4 C2 C4 D3 D4 E10 F12 H3 H4 H5 H9 I2 I5 |
 | not exercised | 1 | A13 |
 | held | 68 | A1 A3 A4 A11 A12 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D5 D6 E2 E3 E4 E5 E6 E7 E8 E9 E11 E12 E13 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+## The tenth check, of commit `bb9bad9a`
+
+A tenth independent checker ran `tests/checker/promises run 12811 --jobs 4`, at loads of about 90 to 190 on 32 cores. It took 25 minutes, and all eighteen runs ended.
+In all: 98599 requests, 167 drains, 495 faults, 1359 commits. No record showed a wrong byte, a lost or doubled guest, a changed outcome, a false "safe" or a passed cap. There were five objections:
+
+| round | what happened | promises |
+|---|---|---|
+| `drain_with_everything` | [New](bugs/host-without-a-note-keeps-a-definition.md): a host lost power 0.4 s after `virsh start`, when the ledger had the domain's record and the host had no note yet. The domain was booted elsewhere. The host returned and kept its definition, with no guard and no event. In a script, `virsh start` there then ran a second copy of a domain without disks | H3, B4, B1 |
+| `suspend_in_the_pause` | [Known](bugs/suspend-in-the-pause-is-lost.md): `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `commits` | **The rule is wrong, and was not changed.** Both ends lost power just after a handover, before the guest had resumed. The move was aborted, and the guest was restored from its previous image, with that image's hash and an event, as recovery.md says. That happened on the move's destination, so rule 1 took the restore for the arrival | A1, A12 |
+| `unread`, twice | **The rule's code is stricter than its text, and was not changed.** Replicas of two images were ordered into a rack 1.5 s before its cordon, and were complete about 3 s after it. Rule 34 allows what "was being sent", but its code knows only of moves. A cordon does not stop such a copy, and the documents do not say so | D6, J12 |
+
+The ninth check's new rules for E5 and G4 were reviewed against the documents of `3253054`. Neither the old rules nor the new ones object to the fourteen records of this check that are not campaigns.
+
+- **E5.** The old rule was wrong to leave out handovers. But that alone does not clear the drain of seed 11900, which ran for 188 s after its last handover. It passes only because a prune now counts, which drains.md did not name until the rule was changed.
+  The code had always counted it. The new rule is stricter for an idle drain (130 s for 180 s). It is looser in that any abort after a handover counts as progress, and not only a prune. It raises an error if a move is never decided.
+- **G4.** The old rule was not wrong by those documents: store.md said "Other guests move as usual", and spoke of a restarted coordinator in the same paragraph. `f20c487` gave that up on purpose, to keep the rules of groups.
+  So the new rule is weaker in that one narrow case, which is a cost of that fix. It is stricter about the unreadable guest itself.
+
+The scripts of the known issues were not run.
+
+| verdict | count | promises |
+|---|---|---|
+| broken, by a bug | 5 | B1 B4 H1 H2 H3 |
+| objected to only by a rule's mistake, and otherwise held | 4 | A1 A12 D6 J12 |
+| broken (script) | 21 | A2 A5 A6 A7 A8 A9 A10 B2 B3 C2 C4 D4 E1 E10 E14 F12 H4 H5 H9 I2 I5. I2 has no round |
+| not exercised | 1 | A13 |
+| held | 65 | A3 A4 A11 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D5 E2 E3 E4 E5 E6 E7 E8 E9 E11 E12 E13 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 |

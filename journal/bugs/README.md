@@ -88,6 +88,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
 - [A guest that is stopped in a backup is started beside its copy on a host that the backup lacks](stopped-guest-of-a-backup-is-started-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
+- [A host that is lost as it takes a domain up keeps a definition that can start a second copy](host-without-a-note-keeps-a-definition.md)
 - [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
 - [A source lets its kept definition start while the guest runs elsewhere](only-definition-loses-its-guard.md)

@@ -5,9 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from verdicts.rules.domains import domains_do_as_their_owners_say
-from verdicts.rules.drains import drains_end, drains_give_up
+from verdicts.rules.drains import drains_end
 from verdicts.rules.places import is_on_hung_disks
-from verdicts.rules.sights import an_unreadable_record_is_contained
 from verdicts.story import Story, lost_every_replica
 
 
@@ -185,73 +184,3 @@ def test_an_image_is_excused_only_if_every_replica_was_destroyed_at_once():
     assert destroyed()
     for fact in (dict(hosts=("a", "c")), dict(do="power-loss"), dict(gap=30), dict(commit=20)):
         assert not destroyed(**fact), fact
-
-
-def answered(op, at, **reply):
-    return dict(op=op, args={}, begin=at, end=at + 0.1, ok=True, reply=reply)
-
-
-def outlasts(seen, *moves, moving=0, gang="d"):
-    """A drain began at 1 s, and still runs at `seen`. Each move is (handed over, decided)."""
-    drain = dict(id="d", state="RUNNING", started_unix_ms=1000, elapsed_seconds=seen, places=[])
-    drain.update(cap_bits_per_second=10**7, moves=dict(moving=moving))
-    calls = [answered("watch", seen, **drain)]
-    story = Story(dict(calls=calls, own_faults=[], racks={}, lab=[], logs={}, unix=0))
-    for n, (handed_over, decided) in enumerate(moves):
-        story.moves[n] = SimpleNamespace(gang=gang, handed_over=handed_over, decided=decided)
-    return bool(list(drains_give_up(story)))
-
-
-def test_a_handover_is_progress_and_so_is_the_end_of_its_move():
-    assert not outlasts(195, (75, 300))
-    assert not outlasts(264, (75, 144))
-
-
-def test_a_drain_without_progress_must_give_up():
-    assert outlasts(135)
-    assert outlasts(210, (75, 300))
-    assert outlasts(210, (75, 300), moving=1)
-    assert outlasts(280, (75, 144))
-    assert outlasts(264, (None, 144))
-    assert outlasts(264, (75, 144), gang="another")
-    assert not outlasts(175, moving=1) and outlasts(185, moving=1)
-
-
-def uncontained(group="apart", key="/k", killed="control-1", at=12, do="kill", logs={}):
-    """The record /k is unreadable from 10 s to 30 s, control-1 coordinates, and `left` is refused."""
-    refusals = [dict(guest="left", reason=f"the store's record {key} is unreadable")]
-    drain = dict(id="d", state="FINISHED", safe_to_switch_off=False, refusals=refusals)
-    calls = [
-        answered(
-            "status", 20, coordinator="control-1", unconfirmed=False, unreadable_records=["/k"]
-        ),
-        answered("vms", 21, vms=[dict(name="left", group=group)]),
-        answered("watch", 22, **drain),
-    ]
-    sight = dict(kind="unreadable", since=10, at=30, key="/k", guest="g", host="a", left=["left"])
-    rules = dict(apart=dict(separate=True, moving=0), free=dict(separate=False, moving=0))
-    faults = [dict(do=do, hosts=[killed], begin=at, end=at + 2)]
-    facts = dict(calls=calls, sights=[sight], group_rules=rules, own_faults=faults, logs=logs)
-    return list(an_unreadable_record_is_contained(Story(dict(facts, racks={}, lab=[], lives={}))))
-
-
-def test_a_coordinator_that_never_read_a_record_may_hold_groups_with_rules():
-    assert not uncontained()
-
-
-@pytest.mark.parametrize(
-    "facts",
-    [
-        dict(group=""),
-        dict(group="free"),
-        dict(key="/another"),
-        dict(killed="control-2"),
-        dict(at=5),
-        dict(at=25),
-        dict(do="pause"),
-        dict(logs=dict(g=[dict(event="start", host="b", pid=1, monotonic_ns=15 * 10**9)])),
-    ],
-    ids=str,
-)
-def test_an_unreadable_record_excuses_nothing_else(facts):
-    assert uncontained(**facts)

@@ -194,7 +194,8 @@ std::string RestartGate::why_only_at_home(const proto::GuestRecord& guest) {
         "Gangway's hook was changed meanwhile, run `gangway vm reboot {}`",
         home, guest.definition().name());
   }
-  if (guest.definition().libvirt().autostart() && guest.restart().is_unguarded()) {
+  // Without a note, that host would also keep a definition that anybody could start.
+  if (guest.restart().is_unguarded()) {
     return or_insist(home + " to start it, since its guard against autostart was not confirmed",
                      guest);
   }

@@ -47,7 +47,7 @@ NEEDS = {
     "E2": "members_down",
     "E3": "cordon commits",
     "E4": "report",
-    "E5": "hung-disk; with 10 s of slack, or a minute while it tries moves, and not the 10 s",
+    "E5": "hung-disk; with a minute of slack, and not the 10 s",
     "E6": "campaign-commits",
     "E7": "steer",
     "E8": "steered",

@@ -5,8 +5,6 @@ import math
 
 from ..story import CONTROL, is_settled, lost_every_replica
 
-GIVE_UP = 120  # seconds without progress
-
 
 def span(s, drain):
     call, last = s.sightings[drain][-1]
@@ -110,50 +108,25 @@ def lacks_only_lost_images(s, rest):
     ) and is_settled(rest["vms"], status | {"images": {"under_replicated": 0}})
 
 
-def replicas_changed(s, hosts):
-    """When a list first showed other replicas of a guest that had one on these hosts."""
-    for (_, before), (call, after) in zip(s.lists, s.lists[1:]):
-        for name, vm in before.items():
-            holders = set(vm.get("image_hosts", ()))
-            if hosts & holders and holders != set(after.get(name, {}).get("image_hosts", ())):
-                yield call.end
-
-
-def count_uncommitted(handed, call):
-    return sum(m.handed_over < call.begin and call.end < m.decided for m in handed)
-
-
-def drains_give_up(s):
-    """Progress that lasts is a handover, or the end of a move that was handed over: a commit frees
-    its source, and so does a prune. Attempts get another minute, but a drain that is idle does not.
-    """
-    for drain, sightings in s.sightings.items():
-        begin, end, last = span(s, drain)
-        handed = [m for m in s.moves.values() if m.gang == drain and m.handed_over]
-        lasting = [begin, *(m.handed_over for m in handed), *(m.decided for m in handed)]
-        lasting += [c.end for c in s.calls["steer"] if c.args["drain"] == drain]
-        lasting += [f.end for f in s.struck(begin, end, CONTROL)]
-        work = lasting + [m.decided for m in s.moves.values()]
-        work += replicas_changed(s, s.hosts_of(last["places"]))
-        running = [
-            (c, d)
-            for c, d in sightings
-            if d["state"] == "RUNNING" and d["cap_bits_per_second"] > 4e6
-        ]
-        idle = [(c, d) for c, d in running if d["moves"]["moving"] <= count_uncommitted(handed, c)]
-        for calls, signs, limit, what in (
-            (running, lasting, GIVE_UP + 60, "progress that lasted"),
-            (idle, work, GIVE_UP + 10, "sign of any work"),
-        ):
-            waits = [(c.begin - max(at for at in signs if at <= c.end), c.end) for c, _ in calls]
-            wait, at = max(waits, default=(0, 0))
-            if wait > limit:
-                yield "E5", at, f"{drain} was still running {wait:.0f} s after the last {what}"
-
-
 def drains_end(s):
     for drain, sightings in s.sightings.items():
         begin, end, last = span(s, drain)
+        steps = [c.end for c in s.calls["steer"] if c.args["drain"] == drain]
+        progress = (
+            [m.decided for m in s.moves.values() if m.gang == drain and m.outcome == "COMMITTED"]
+            + [begin]
+            + steps
+        )
+        progress += [f.end for f in s.struck(begin, end, CONTROL)]
+        stalled = [
+            (c, c.begin - max(at for at in progress if at <= c.end))
+            for c, d in sightings
+            if d["state"] == "RUNNING" and d["cap_bits_per_second"] > 4e6
+        ]
+        if late := [(c, idle) for c, idle in stalled if idle > 180]:
+            yield "E5", late[-1][
+                0
+            ].end, f"{drain} was still running {late[-1][1]:.0f} s after its last commit"
         if last["stalled_on"] and (
             mute := [
                 c
@@ -205,6 +178,5 @@ def drains_end(s):
 RULES = (
     at_most_once,
     under_the_cap,
-    drains_give_up,
     drains_end,
 )

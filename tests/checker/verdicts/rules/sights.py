@@ -2,8 +2,6 @@
 
 import itertools
 
-from ..story import POWER
-
 SLACK = 3  # seconds, for a busy machine
 TICKS = 0.03  # seconds of CPU: the kernel counts two times, each in steps of 10 ms
 
@@ -69,25 +67,6 @@ def cpu_is_limited(s):
             yield "E14", at, f"{host} used {cores:.2f} cores in a second, with --cpu {it.cores}"
 
 
-def held_by_their_groups(s, it):
-    """A coordinator that started after the damage cannot know that guest's group. So it must refuse
-    the guests of groups with rules, and name the record."""
-    if not any(
-        s.struck(it.since, call.end, [call.reply["coordinator"]], ("kill", *POWER))
-        for call in statuses(s, it.since, it.at)
-    ):
-        return set()
-    groups = {name: vm["group"] for _, vms in s.lists for name, vm in vms.items()}
-    return {
-        refusal["guest"]
-        for call, said in itertools.chain(*s.sightings.values())
-        if it.since < call.begin and call.end < it.at
-        for refusal in said["refusals"]
-        if f"{it.key} is unreadable" in refusal["reason"]
-        and any(s.r["group_rules"].get(groups.get(refusal["guest"]), {}).values())
-    }
-
-
 def an_unreadable_record_is_contained(s):
     for it in s.saw("unreadable"):
         for call in statuses(s, it.since, it.at):
@@ -97,11 +76,8 @@ def an_unreadable_record_is_contained(s):
             if it.since < call.begin and call.end < it.at and said["safe_to_switch_off"]:
                 if it.host in s.hosts_of(said["places"]):
                     yield "G4 E1", call.end, f"{it.host} is called safe, and has {it.guest}"
-        if others := sorted(set(it.left) - {it.guest} - held_by_their_groups(s, it)):
+        if others := sorted(set(it.left) - {it.guest}):
             yield "G4", it.at, f"{others} did not move while {it.key} was unreadable"
-        for instance in s.instances.get(it.guest, ()):
-            if it.since < instance.born < it.at:
-                yield "G4", instance.born, f"{it.guest} came to {instance.host} without a record"
 
 
 def poor_leaders_are_replaced(s):

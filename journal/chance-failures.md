@@ -143,5 +143,6 @@ This does not explain [the SIGKILL](promise-check.md) that once ended a daemon. 
 
 `test_the_image_of_a_domain_that_is_destroyed_in_its_move_is_not_put_back` failed once, under load: libvirtd 9.0 died in its `virsh destroy`. It did not recur in 60 runs.
 It did in 8 of 12 in which QEMU was stopped first and then killed, so that it could not report its migration as failed. A debugger showed a segmentation fault under `qemuMigrationSrcPerform()`, after the domain had ended.
-`virsh migrate` makes the same call, but was not tried. Gangway had done the right thing in the run that failed.
-The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. What they demand of Gangway is the same, and each passes when the crash is forced.
+An independent review got the same crash in 5 of 10 runs with plain `virsh migrate`, and no Gangway. Gangway had done the right thing in the run that failed.
+The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. One of them waits for its drain only while libvirtd lives. Otherwise they demand the same of Gangway, and each passes when the crash is forced.
+`tests/maintenance` and `tests/libvirt/all-faults`, which CI does not run, can still meet that crash.

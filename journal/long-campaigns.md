@@ -49,3 +49,4 @@ None lost, doubled or changed a guest.
 | 8045580, 8050590, with `--domains` | [a lost domain left the list](bugs/late-take-up-ends-a-lost-domains-record.md) |
 | 8043435, 8083863, with `--stalls` | [the audit's own fault](bugs/drain-gives-up-early.md): in its sum, one guest's return hid another's departure |
 | 10031578 | [a replica that did not exist was counted](bugs/empty-and-full-disk-keeps-a-replica-listed.md) |
+| 10085950, with `--domains` | **open:** [a domain was down with no reason shown](bugs/domain-that-is-migrated-on-is-down-without-a-reason.md) |

@@ -420,6 +420,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- **Open:** [A drain whose handovers are all undone gives up late](undone-handovers-keep-a-drain-running.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
@@ -442,6 +443,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - **Partly fixed:** [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - **Partly fixed:** [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)

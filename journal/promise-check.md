@@ -450,3 +450,24 @@ The scripts of the known issues were not run.
 | broken (script) | 21 | A2 A5 A6 A7 A8 A9 A10 B2 B3 C2 C4 D4 E1 E10 E14 F12 H4 H5 H9 I2 I5. I2 has no round |
 | not exercised | 1 | A13 |
 | held | 65 | A3 A4 A11 B5 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D3 D5 E2 E3 E4 E5 E6 E7 E8 E9 E11 E12 E13 E15 E16 F1 F2 F3 F4 F5 F6 F7 F8 F9 F10 F11 G1 G2 G3 G4 G5 H6 H7 H8 H10 I1 I3 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 |
+
+## A part of the check, of commit `796869a7`
+
+An eleventh independent checker began `tests/checker/promises run 12911` with three jobs and the runs of domains first, and stopped it for lack of time. **Only five of the eighteen runs ended:**
+`domains`, `aimed-domains`, `known-domains`, `upset-domains` and `sites`. No run of emulated guests and no campaign is counted, so this does not replace the tenth check.
+In all: 26701 requests, 62 drains, 171 faults, 264 commits. There was one objection:
+
+| round | what happened | promises |
+|---|---|---|
+| `suspend_in_the_pause` | [Known](bugs/suspend-in-the-pause-is-lost.md): `virsh suspend` succeeded in a move, and the domain ran on | H1, H2 |
+
+[The last fix](bugs/host-without-a-note-keeps-a-definition.md) was tried too. Domains that were started, started again, started paused, suspended, transient or brought by `virsh migrate` all came back elsewhere,
+when their host lost power as soon as they were listed as active. Before that, each of eleven domains was `found` for under about 0.1 s. By the code, a loss of power in that moment makes it wait, after `virsh migrate` too.
+The scripts of the known issues were not run.
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 2 | H1 H2 |
+| broken (script) | 23 | A2 A5 A6 A7 A8 A9 A10 B2 B3 B4 C2 C4 D4 E1 E10 E14 F12 H3 H4 H5 H9 I2 I5 |
+| not exercised | 58 | A1 A3 A4 A11 A12 A13 C1 C3 C5 C6 C7 C8 C9 C10 C11 D1 D2 D5 E2 E3 E5 E6 E8 E9 E12 E13 E15 E16 F1 F2 F3 F4 F5 F6 F7 F9 F11 G1 G2 G3 G4 G5 H10 I1 I4 I6 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+| held | 13 | B1 B5 D3 D6 E4 E7 E11 F8 F10 H6 H7 H8 I3 |

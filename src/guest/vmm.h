@@ -35,7 +35,6 @@ class Vmm {
   // not if the instance cannot run and certainly never has, and the caller then destroys it.
   // Until the first, nobody can resume it, and it may end with this daemon.
   virtual std::string finish_arrival() { return ""; }
-  virtual bool is_arriving() { return false; }  // whether that step has yet to be taken
   // The second is its first resume(). If that throws, the instance may have run.
   virtual std::string resume_arrival() {
     resume();
@@ -45,6 +44,12 @@ class Vmm {
   // After a refusal: keeps everybody from resuming it, even if this daemon dies. Returns whether it
   // is paused and will stay so. The calls that resume it undo this.
   virtual bool forbid_resume() { return true; }
+
+  // For a held instance that is paused after an earlier daemon's finish_arrival(): whether others
+  // have run it since. If so, the pause is theirs.
+  enum class Ran { kNo, kYes, kUnknown };
+  virtual Ran ran_since_arrival() { return Ran::kNo; }
+  virtual void stay_suspended() {}  // makes the calls that resume it only end its hold
 
   // These three matter only for an instance that others can pause and resume as well.
   virtual bool is_held() { return false; }  // whether Gangway has paused it, or is about to
@@ -90,14 +95,14 @@ struct Settings {
 };
 
 enum class Start {
-  kBoot,   // as its definition says
+  kBoot,   // an emulated guest, as its definition says
   kEmpty,  // with all memory zero, to be filled
   kFound,  // a domain that libvirt runs already: it is neither started nor paused
 };
 
 // Starts an instance, paused. It keeps its sockets in `directory`, which the caller has
 // made on a tmpfs and removes after destroy(). `offer` is what Departure::begin() gave, if the
-// instance is for a move. A domain is booted by DomainHost::boot(), before this call.
+// instance is for a move.
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view offer = {});
 

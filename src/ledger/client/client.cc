@@ -302,21 +302,8 @@ Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   return call<proto::SavedDomain>(std::move(request), kSlowOtherwise);
 }
 
-Task<bool> Client::has_leftover(uint64_t first_instance) {
-  proto::CheckLeftover request;
-  request.set_first_instance(first_instance);
-  co_return (co_await call<proto::Leftover>(request, kSlowOtherwise)).exists();
-}
-
 Task<bool> Client::store_notices(proto::Notices notices) {
   co_return (co_await call<proto::Notices>(notices, kSlowOtherwise)).id() == notices.id();
-}
-
-Task<> Client::remove_leftover(uint64_t first_instance) {
-  proto::CheckLeftover request;
-  request.set_first_instance(first_instance);
-  request.set_remove(true);
-  co_await call<proto::Leftover>(request, kSlowOtherwise);
 }
 
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {

@@ -44,8 +44,6 @@ class Client {
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
-  Task<bool> has_leftover(uint64_t first_instance);
-  Task<> remove_leftover(uint64_t first_instance);
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 

@@ -35,6 +35,11 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGue
   const auto known = epochs_.find(change.guest());
   const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
   auto record = co_await ledger_.change(change, kCallTimeout, urgent);
+  if (const auto last = epochs_.find(change.guest());
+      change.has_settled() && last != epochs_.end() &&
+      last->second.first == change.settled().move()) {
+    epochs_.erase(last);
+  }
   if (!record) co_return record;
   if (record->first_instance() == seen.first && record->epoch() < seen.second) {
     throw Error(Error::kCorrupt,

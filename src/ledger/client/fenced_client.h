@@ -20,8 +20,8 @@ class FencedLedgerClient {
   // The record afterwards, if there is one. Throws if there was no answer.
   Task<std::optional<proto::GuestRecord>> ask(proto::ChangeGuest change,
                                               Client::Urgent urgent = Client::Urgent::kNo);
-  Task<std::optional<proto::GuestRecord>> confirm(std::string guest) {
-    return ask(confirm_request(std::move(guest)));
+  Task<std::optional<proto::GuestRecord>> confirm(std::string guest, MoveId move = {}) {
+    return ask(confirm_request(std::move(guest), move));
   }
   // Reports, as the owner, about the instance that the record names.
   Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,

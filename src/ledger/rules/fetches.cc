@@ -16,7 +16,9 @@ void permit(const proto::GuestDefinition& definition, proto::GangAccess::Host& h
 void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
                     proto::GangAccess::Host& host) {
   const bool arriving = guest.move().gang() == gang && guest.move().destination() == host.name();
-  const bool arrived = guest.image().gang() == gang && guest.owner() == host.name();
+  const bool arrived =
+      (guest.image().gang() == gang || guest.uncommitted().move().gang() == gang) &&
+      guest.owner() == host.name();
   if (arriving || arrived) permit(guest.definition(), host);
 }
 
@@ -24,10 +26,10 @@ bool is_winding_down(const proto::MoveRecord& move) {
   return move.outcome() == proto::MoveRecord::ABORTED && !move.has_stats();
 }
 
-void permit_fetches(const proto::GuestRecord& guest, const proto::MoveRecord& move,
+void permit_fetches(const proto::GuestDefinition& guest, const proto::MoveRecord& move,
                     const std::string& gang, proto::GangAccess::Host& host) {
   if (is_winding_down(move) && move.gang() == gang && move.destination() == host.name())
-    permit(guest.definition(), host);
+    permit(guest, host);
 }
 
 }  // namespace gangway::ledger

@@ -14,7 +14,7 @@ void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
 // be on their way, and their bases may be on a neighbour of the destination.
 bool is_winding_down(const proto::MoveRecord& move);
 // Lets the destination of such a move go on fetching.
-void permit_fetches(const proto::GuestRecord& guest, const proto::MoveRecord& move,
+void permit_fetches(const proto::GuestDefinition& guest, const proto::MoveRecord& move,
                     const std::string& gang, proto::GangAccess::Host& host);
 
 }  // namespace gangway::ledger

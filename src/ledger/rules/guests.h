@@ -27,9 +27,6 @@ struct Effect {
   bool remove = false;                      // or: there is to be none
   std::optional<proto::MoveRecord> move;    // the move that this decides
   std::optional<std::string> saved_domain;  // goes with a new record; see ledger/rules/domains.h
-  std::string former_owner;  // of a domain that the new record has elsewhere; see proto::Leftover
-  std::string withdrawn_leftover;  // the name of a proto::Leftover whose definition is needed
-  std::string new_leftover;        // the name of one that is to be written
 
   bool empty() const { return !guest && !remove && !move; }
 };
@@ -41,17 +38,14 @@ struct RequestContext {
   std::string caller;          // by its certificate
   std::string caller_boot_id;  // by its HostRecord
   bool move_decided = false;   // the change's move id has a MoveRecord
-  std::string stayed_on;       // that move's source, if the guest never left it
   bool drain_running = false;  // the drain that an OpenMove names
   int64_t term = 0;            // the present coordinator's
   std::string cordoned;        // a place that a HandOver would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
-  std::string rack_key;      // of the caller's rack, in the drain of the image that it commits
-  bool is_ordered = true;    // an OpenMove has the coordinator's signature
-  uint64_t fresh_id = 0;     // for a TakeUp or a Report: random
-  size_t caller_guests = 0;  // for a TakeUp: about how many records name the caller
-  int64_t clock_ms = 0;      // by the proto::SteadyClock
+  std::string rack_key;    // of the caller's rack, in the drain of the image that it commits
+  bool is_ordered = true;  // an OpenMove has the coordinator's signature
+  int64_t clock_ms = 0;    // by the proto::SteadyClock
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and
@@ -109,8 +103,8 @@ void assign(Effect& effect, const std::string& owner, const std::string& boot_id
 
 // ---- Reading a record.
 
-// Every host that the record names, once each: the owner, the other end of a move, the
-// holders of images, and the host to which a domain returns if its start fails.
+// Every host that the record names, once each: the owner, the other end of a move, and the
+// holders of images.
 std::vector<std::string> hosts_named_by(const proto::GuestRecord& guest);
 
 }  // namespace gangway::ledger

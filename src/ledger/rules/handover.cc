@@ -7,6 +7,12 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, Instance
   if (record.has_uncommitted() && record.uncommitted().source_instance() == instance) {
     return RunDecision::kKeep;
   }
+  if (record.decided_move() != 0) {
+    // Each end has one instance of a move, and an administrator's verdict does not know its id.
+    const bool has_won =
+        record.owner() == self.host && record.state() == proto::GuestRecord::RUNNING;
+    return has_won ? RunDecision::kRun : RunDecision::kEnd;
+  }
   if (record.instance() != instance || record.owner() != self.host ||
       record.boot_id() != self.boot_id) {
     return RunDecision::kEnd;
@@ -16,17 +22,23 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, Instance
       return record.has_move() ? RunDecision::kWait : RunDecision::kRun;
     case proto::GuestRecord::BOOTING:
     case proto::GuestRecord::RESTORING:
-    case proto::GuestRecord::FOUND:
       return RunDecision::kWait;
     default:
       return RunDecision::kEnd;
   }
 }
 
-proto::ChangeGuest confirm_request(std::string guest) {
+proto::ChangeGuest confirm_request(std::string guest, MoveId move) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));
-  change.mutable_confirm();
+  change.mutable_confirm()->set_move(move);
+  return change;
+}
+
+proto::ChangeGuest settled_request(std::string guest, MoveId move) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_settled()->set_move(move);
   return change;
 }
 

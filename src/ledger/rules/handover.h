@@ -30,7 +30,8 @@ enum class RunDecision {
 RunDecision may_run(const proto::GuestRecord& record, const Self& self, InstanceId instance);
 
 // What a host asks of the ledger. proto/ledger.proto says what each request does.
-proto::ChangeGuest confirm_request(std::string guest);
+proto::ChangeGuest confirm_request(std::string guest, MoveId move = {});
+proto::ChangeGuest settled_request(std::string guest, MoveId move);
 proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instance);
 proto::ChangeGuest abort_request(std::string guest, MoveId move, std::string reason = "");
 proto::ChangeGuest report_request(const Self& self, std::string guest, InstanceId instance,

@@ -21,9 +21,9 @@ uint32_t writer_mark(std::string_view gang, std::string_view writer) {
 
 std::string signature_of(const proto::DrainRecord& drain, const proto::MoveOrder& order) {
   // No name that the coordinator signs has a space in it.
-  const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
-                  order.source(), order.destination(), order.max_pause_us(), order.replaces());
+  const std::string text = fmt::format(
+      "{} {} {} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
+      order.source(), order.destination(), order.max_pause_us(), order.replaces(), order.uuid());
   return hmac(drain.order_key(), text).substr(0, kSignatureBytes);
 }
 
@@ -54,6 +54,7 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
   order.set_destination(move.destination());
   order.set_max_pause_us(move.max_pause_us());
   order.set_replaces(move.replaces());
+  order.set_uuid(move.definition().libvirt().uuid());
   return equal_in_constant_time(move.signature(), signature_of(drain, order));
 }
 

@@ -10,15 +10,9 @@ using proto::MoveRecord;
 
 constexpr int kMaxFailedHosts = 4;
 
-// A host that was only starting a domain has nothing of it. Its home has the definition.
 Effect stop(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
   Effect effect = enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, reason, unix_ms);
   effect.guest->clear_starting();
-  effect.guest->clear_is_doubled();
-  if (guest.state() == GuestRecord::BOOTING && may_return_home(guest)) {
-    assign(effect, guest.restart().home(), guest.restart().home_boot_id(), guest.instance());
-    effect.guest->set_also_runs_on(guest.also_runs_on());
-  }
   return effect;
 }
 
@@ -28,8 +22,6 @@ Effect mark_stopped(const GuestRecord& guest, const std::string& cause, int64_t 
   if (guest.state() == GuestRecord::DELETING) return {};
   Effect effect = stop(guest, guest.owner() + " lost power", unix_ms);
   effect.guest->mutable_restart()->set_cause(shortened(cause));
-  if (guest.state() == GuestRecord::FOUND && guest.instance() == guest.first_instance())
-    effect.guest->mutable_restart()->set_is_unguarded(true);
   return effect;
 }
 
@@ -38,7 +30,6 @@ Effect mark_failed(const GuestRecord& guest, const std::string& last_error, int6
   Effect effect = enter(guest, GuestRecord::FAILED, MoveRecord::FAULT, last_error, unix_ms);
   effect.guest->set_last_error(shortened(last_error));
   effect.guest->clear_restart();
-  effect.guest->clear_is_doubled();
   return effect;
 }
 
@@ -49,8 +40,6 @@ Effect recover(const GuestRecord& guest, const proto::HostRecord& owner, uint64_
       enter(guest, start == Start::kRestore ? GuestRecord::RESTORING : GuestRecord::BOOTING,
             MoveRecord::FAULT, guest.owner() + " lost power", unix_ms);
   GANGWAY_CHECK(start == Start::kReboot || effect.guest->image().restorable());
-  effect.guest->mutable_restart()->set_home(guest.owner());
-  effect.guest->mutable_restart()->set_home_boot_id(guest.boot_id());
   assign(effect, owner.name(), owner.boot_id(), instance);
   return effect;
 }
@@ -93,19 +82,11 @@ Effect explain(const GuestRecord& guest, const std::string& last_error) {
   return effect;
 }
 
-bool may_return_home(const GuestRecord& guest) {
-  return guest.definition().has_libvirt() && !guest.restart().home().empty();
-}
-
 std::string cause_of_loss(const GuestRecord& guest) {
   return guest.restart().cause().empty() ? "its process died" : guest.restart().cause();
 }
 
 std::string trouble_of(const GuestRecord& guest) {
-  if (guest.is_doubled()) {
-    return fmt::format("it runs on both {} and {}; stop one copy with `virsh destroy`",
-                       guest.owner(), guest.also_runs_on());
-  }
   const std::string& failure = guest.restart().failure();
   if (!failure.empty()) {
     return fmt::format("{}; {}", failure,

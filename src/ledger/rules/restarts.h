@@ -36,9 +36,6 @@ Effect try_again(const proto::GuestRecord& guest);
 // Sets `last_error`. Nothing, if it says that already.
 Effect explain(const proto::GuestRecord& guest, const std::string& last_error);
 
-// Whether the record goes back to `restart.home` if the start that is under way comes to nothing.
-bool may_return_home(const proto::GuestRecord& guest);
-
 std::string cause_of_loss(const proto::GuestRecord& guest);
 std::string trouble_of(const proto::GuestRecord& guest);  // for an administrator; may be empty
 

@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "base/lists.h"
-#include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway::ledger {
@@ -25,7 +24,7 @@ Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t u
 // Whether the destination of this uncommitted move is calling, in the boot in which it took the
 // guest. After a later boot its disk may be another.
 bool is_from_destination(const GuestRecord& guest, const auto& request, const RequestContext& in) {
-  if (!is_uncommitted(guest, request.id())) return false;
+  if (!is_uncommitted(guest, request.id()) || !guest.has_image()) return false;
   require_caller(guest.owner(), guest, in);
   return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
 }
@@ -43,7 +42,6 @@ Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
                   const RequestContext& in) {
   if (!is_from_destination(guest, lost, in)) return {};
   if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
-  if (awaits_arrival(guest)) return {};
   return abort_uncommitted(
       guest, MoveRecord::FAULT,
       "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
@@ -139,7 +137,9 @@ Effect end_arrival(GuestRecord guest, const ChangeGuest::Report& report, int64_t
   if (never_ran) return undo_handover(guest, report.reason(), unix_ms);
   if (report.what() == ChangeGuest::Report::DIED_ON_ARRIVAL) {
     guest.set_state(GuestRecord::STOPPED);
-    return {.guest = std::move(guest)};
+    const std::string reason = fmt::format("it ended as it arrived, and is shut off on {}: {}",
+                                           guest.owner(), report.reason());
+    return abort_uncommitted(guest, MoveRecord::FAULT, shortened(reason), unix_ms);
   }
   guest.mutable_uncommitted()->clear_awaits_arrival();
   return commit_if_ready(std::move(guest), unix_ms);
@@ -204,9 +204,15 @@ Effect return_to_source(const GuestRecord& guest, const std::string& reason, int
   effect.guest->set_boot_id(guest.uncommitted().source_boot_id());
   effect.guest->set_instance(guest.uncommitted().source_instance());
   effect.guest->set_epoch(guest.epoch() + 1);
-  // This also takes back the handover's word that the source's definition is a leftover.
-  if (guest.definition().has_libvirt()) effect.former_owner = guest.owner();
-  note_run(*effect.guest);
+  return effect;
+}
+
+Effect return_shut_off(const GuestRecord& guest, const std::string& why, int64_t unix_ms) {
+  if (!guest.definition().has_libvirt() || !guest.has_uncommitted()) return {};
+  const std::string reason = fmt::format("it was lost on {}, and is shut off on {}: {}",
+                                         guest.owner(), guest.uncommitted().move().source(), why);
+  Effect effect = return_to_source(guest, shortened(reason), unix_ms);
+  effect.guest->set_state(GuestRecord::STOPPED);
   return effect;
 }
 

@@ -4,8 +4,9 @@
 // `uncommitted`, and its `image` is the new one, which no host has synced yet. The move ends when
 // `uncommitted` is cleared, and the same transaction writes its outcome:
 //
-//   COMMITTED  `copies` hosts have synced the image, and the source's check is over. A domain's
-//              destination has also reported that it runs and is defined there.
+//   COMMITTED  `copies` hosts have synced the image, and the source's check is over. A domain has
+//   no
+//              image: its destination reports its arrival instead.
 //   ABORTED    the destination's instance was lost first, the guest was deleted, or the image
 //              can no longer be saved. The guest has its previous image again.
 //
@@ -83,5 +84,9 @@ Effect return_to_source(const proto::GuestRecord& guest, const std::string& reas
 // The same for a guest whose new instance has ended and never ran. Nothing is lost, so the move is
 // recorded as one that was aborted before its handover.
 Effect undo_handover(const proto::GuestRecord& guest, const std::string& why, int64_t unix_ms);
+
+// Aborts a domain's move, and leaves the domain at its source, shut off. It may have run at the
+// destination, so the source's paused instance must not. Nothing, for any other guest.
+Effect return_shut_off(const proto::GuestRecord& guest, const std::string& why, int64_t unix_ms);
 
 }  // namespace gangway::ledger

@@ -13,13 +13,10 @@ Task<proto::Done> record_stats(Ledger& ledger, const proto::ReportMoveStats& req
                                const net::Identity& caller);
 Task<proto::SavedDomain> saved_domain(Ledger& ledger, const proto::GetSavedDomain& request,
                                       const net::Identity& caller);
-Task<proto::Leftover> check_leftover(Ledger& ledger, const proto::CheckLeftover& request,
-                                     const net::Identity& caller);
 
 void check_size(const google::protobuf::MessageLite& request);  // of one that is to be stored
 // Leaves of a record what this host needs, and may know. Any host may ask where a guest is, as a
-// former owner must. It is told nothing else, but for whether that is the domain that it asks
-// about.
+// former owner must. It is told nothing else.
 void show_to(const std::string& host, proto::GuestRecord& record,
              const proto::ChangeGuest& request = {});
 Task<proto::Notices> store_notices(Ledger& ledger, const proto::Notices& request,

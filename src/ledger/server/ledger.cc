@@ -1,6 +1,7 @@
 #include "ledger/server/ledger.h"
 
 #include "base/lists.h"
+#include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/fetches.h"
 
@@ -17,6 +18,26 @@ uint64_t hash_of(std::string_view name) {
   return hash;
 }
 
+using NamesByHost = absl::node_hash_map<std::string, std::set<std::string>>;
+
+void reindex(NamesByHost& index, const std::string& name, const auto& before, const auto& after) {
+  for (const std::string& host : before) {
+    index[host].erase(name);
+    if (index[host].empty()) index.erase(host);
+  }
+  for (const std::string& host : after) index[host].insert(name);
+}
+
+const std::set<std::string>& names_of(const NamesByHost& index, std::string_view host) {
+  static const std::set<std::string> kNone;
+  const auto found = index.find(absl::string_view(host.data(), host.size()));
+  return found == index.end() ? kNone : found->second;
+}
+
+const auto& unsettled_ends(const proto::MoveRecord* move) {
+  return (move != nullptr ? *move : proto::MoveRecord::default_instance()).domain().unsettled();
+}
+
 }  // namespace
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
@@ -25,14 +46,8 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   guests.observe([this](const std::string& name, const proto::GuestRecord* before,
                         const proto::GuestRecord* after) {
     if (after && cache.revision() == 0) found_guests_at_ = lineage.opened_revision();
-    for (const std::string& host : before ? hosts_named_by(*before) : std::vector<std::string>()) {
-      const auto entry = guests_by_host_.find(host);
-      entry->second.erase(name);
-      if (entry->second.empty()) guests_by_host_.erase(entry);
-    }
-    for (const std::string& host : after ? hosts_named_by(*after) : std::vector<std::string>()) {
-      guests_by_host_[host].insert(name);
-    }
+    reindex(guests_by_host_, name, before ? hosts_named_by(*before) : std::vector<std::string>(),
+            after ? hosts_named_by(*after) : std::vector<std::string>());
   });
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
     if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
@@ -43,6 +58,7 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
       const auto entry = destinations_.find({before->gang(), before->destination()});
       if (--entry->second == 0) destinations_.erase(entry);
     }
+    reindex(unsettled_by_host_, name, unsettled_ends(before), unsettled_ends(after));
     winding_down_.erase(name);
     if (after != nullptr && is_winding_down(*after)) winding_down_.insert(name);
   });
@@ -64,9 +80,11 @@ bool Ledger::awaits_former_hosts() const {
 int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }
 
 const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
-  static const std::set<std::string> kNone;
-  const auto found = guests_by_host_.find(absl::string_view(host.data(), host.size()));
-  return found == guests_by_host_.end() ? kNone : found->second;
+  return names_of(guests_by_host_, host);
+}
+
+const std::set<std::string>& Ledger::unsettled_moves_of(std::string_view host) const {
+  return names_of(unsettled_by_host_, host);
 }
 
 std::string Ledger::unreadable_record_about(const std::string& host) const {
@@ -85,25 +103,12 @@ std::string Ledger::unreadable_record_about(const std::string& host) const {
 void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revision,
                    const Effect& effect) const {
   guests.expect(to, guest, revision);
-  if (effect.guest) guests.put(to, guest, revision, *effect.guest);
-  if (effect.remove) guests.erase(to, guest, revision);
-  if (effect.saved_domain || effect.remove)
-    to.writes[saved_domain_key(guest)] = effect.saved_domain;
-  proto::Leftover leftover;
-  leftover.set_exists(true);
-  if (!effect.new_leftover.empty())
-    to.writes[leftovers.key(effect.new_leftover)] = leftover.SerializeAsString();
-  if (!effect.former_owner.empty()) {
-    const auto key_for = [&](const std::string& host) {
-      return leftovers.key(leftover_name(host, effect.guest->first_instance()));
-    };
-    to.writes[key_for(effect.former_owner)] = leftover.SerializeAsString();
-    to.writes[key_for(effect.guest->owner())] = std::nullopt;
-  }
-  if (!effect.withdrawn_leftover.empty())
-    to.writes[leftovers.key(effect.withdrawn_leftover)] = std::nullopt;
+  const Effect whole = with_verdict(effect);
+  if (whole.guest) guests.put(to, guest, revision, *whole.guest);
+  if (whole.remove) guests.erase(to, guest, revision);
+  if (whole.saved_domain) to.writes[saved_domain_key(guest)] = whole.saved_domain;
   // While the guest's record shows a move as open, nobody has written its outcome.
-  if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
+  if (whole.move) moves.overwrite(to, move_name(whole.move->id()), *whole.move);
 }
 
 Task<bool> Ledger::write(Term term, etcd::Transaction transaction) {

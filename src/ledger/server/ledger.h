@@ -50,9 +50,7 @@ class Ledger {
   Table<proto::RetiredDrain> retired{cache, "retired"};
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
   Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
-  Table<proto::Leftover> leftovers{cache, "leftovers"};                   // by leftover_name()
-  Table<proto::TakeUpMark> take_ups{cache, "take-ups"};                   // by host
-  Table<proto::Notices> notices{cache, "notices"};                        // likewise
+  Table<proto::Notices> notices{cache, "notices"};                        // by host
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
@@ -61,6 +59,9 @@ class Ledger {
 
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
+
+  // The keys in `moves` of the domains' moves that wait for this host to settle.
+  const std::set<std::string>& unsettled_moves_of(std::string_view host) const;
 
   // A number that two stores have in common only if the same hosts are registered in both.
   uint64_t hosts_digest() const { return hosts_digest_; }
@@ -82,7 +83,7 @@ class Ledger {
   int64_t clock_ms() const;
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
-  // It takes one expected key, and at most four written ones.
+  // It takes one expected key, and at most three written ones.
   void stage(etcd::Transaction& to, std::string_view guest, Revision revision,
              const Effect& effect) const;
 
@@ -107,6 +108,7 @@ class Ledger {
  private:
   std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
+  absl::node_hash_map<std::string, std::set<std::string>> unsettled_by_host_;
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;

@@ -60,13 +60,24 @@ class DomainHost {
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 
+  // ---- Instances. These are guest::start() and guest::adopt(), for domains.
+
+  // For a domain that is active already. It is neither resumed nor paused.
+  virtual std::unique_ptr<Vmm> attach(const proto::GuestDefinition& definition,
+                                      const Path& directory) = 0;
+  // Prepare. `offer` is what Departure::begin() gave.
+  virtual std::unique_ptr<Vmm> receive(const proto::GuestDefinition& definition,
+                                       const Path& directory, std::string_view offer) = 0;
+  virtual std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition,
+                                     const Path& directory) = 0;
+
   // ---- One end of a move. `directory` is that of the move's instance here, and need not exist.
 
   struct State {
     Motion motion = Motion::kShutOff;  // also if libvirt does not know the domain
     bool is_defined = false;
     bool autostart = false;
-    // The instance's process lives, and Vmm::is_held(). Start::kFound in `directory` gets it back.
+    // The instance's process lives, and Vmm::is_held(). attach() in `directory` gets it back.
     bool is_held = false;
     // The instance arrived in this boot, and it is certain that the guest has never run in it:
     // nobody could ever resume it, or Vmm::finish_arrival() has failed, or Vmm::forbid_resume() has
@@ -131,8 +142,5 @@ struct TrialProgress {
   uint32_t wrong_words;
 };
 TrialProgress read_trial_progress(const Memory& memory);
-
-// It does not block.
-std::unique_ptr<DomainHost> open_domain_host(const Settings& settings);
 
 }  // namespace gangway::guest

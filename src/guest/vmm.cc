@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "guest/emulated/emulated.h"
-#include "guest/libvirt/domain.h"
 
 namespace gangway::guest {
 namespace {
@@ -15,21 +14,12 @@ Error unknown_kind(const proto::GuestDefinition& definition) {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view offer) {
-  if (definition.has_libvirt()) {
-    if (how == Start::kEmpty)
-      return libvirt::Domain::receive(settings, definition, directory, offer);
-    auto domain = libvirt::Domain::attach(settings, definition, directory, how == Start::kBoot);
-    if (how == Start::kFound && !domain->is_held())
-      libvirt::remove_left_links(settings.libvirt_uri, definition.libvirt().uuid());
-    return domain;
-  }
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);
 }
 
 std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory) {
-  if (definition.has_libvirt()) return libvirt::Domain::adopt(settings, definition, directory);
   if (definition.has_emulated()) return emulated::adopt(settings, definition, directory);
   throw unknown_kind(definition);
 }

@@ -100,9 +100,8 @@ enum class Start {
   kFound,  // a domain that libvirt runs already: it is neither started nor paused
 };
 
-// Starts an instance, paused. It keeps its sockets in `directory`, which the caller has
-// made on a tmpfs and removes after destroy(). `offer` is what Departure::begin() gave, if the
-// instance is for a move.
+// Starts an emulated guest's instance, paused. It keeps its sockets in `directory`, which the
+// caller has made on a tmpfs and removes after destroy().
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view offer = {});
 

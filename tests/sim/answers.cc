@@ -19,7 +19,7 @@ constexpr Duration kLookEvery = 250ms;
 // One guest, as the world has it.
 struct Fact {
   std::string key;      // an emulated guest's name, or a domain's UUID
-  Names runs_on;        // a domain whose host lost power before it could report may have two
+  Names runs_on;        // an untraceable domain may have two
   bool is_due = false;  // it has run, and its user has neither stopped nor suspended it
   bool is_paused = false;
   bool is_throttled = false;
@@ -36,7 +36,8 @@ std::vector<Fact> find_facts() {
   }
   for (const auto& [uuid, domain] : domains()) {
     Fact& fact = facts.emplace_back(uuid);
-    fact.is_due = domain.wish == Domain::Wish::kRunning && !domain.excused;
+    fact.is_due = domain.wish == Domain::Wish::kRunning && !domain.is_untraceable &&
+ (domain.qemu->alive || !domain.may_be_off);
     for (const Qemu& qemu : qemus()) {
       if (qemu.uuid != uuid || !qemu.alive) continue;
       if (qemu.running) fact.runs_on.insert(qemu.machine->name);

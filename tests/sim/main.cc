@@ -76,15 +76,17 @@ constexpr std::array kStallPaths = {"a drain stalled, and gave up",
                                     "a slow drain outlasted the limit"};
 
 // The same for three hundred seeds of --domains.
-constexpr std::array kDomainPaths = {"a domain was restarted elsewhere",
-                                     "a domain was restarted on its own host",
+constexpr std::array kDomainPaths = {"a destination gave a domain back",
+                                     "a domain returned from a host that was off",
                                      "a held domain was adopted",
                                      "a rack was called safe",
                                      "a suspended domain moved",
                                      "others migrated a domain",
                                      "others stopped a moving domain",
-                                     "the guard refused an autostart",
-                                     "a start failed",
+                                     "a move file refused a start",
+                                     "a move's winner made up for an autostart",
+"others edited a moving domain",
+"fault: blackout",
                                      "a guest was listed as paused",
                                      "a guest was listed as suspended",
                                      "others migrated a domain in a rack that was cut off"};

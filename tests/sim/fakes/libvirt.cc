@@ -1,9 +1,7 @@
-// Stands in for guest/libvirt/.
+// Stands in for src/libvirt/.
 #include "sim/fakes/libvirt.h"
 
 #include <spdlog/spdlog.h>
-
-#include <fstream>
 
 #include "guest/domain_host.h"
 #include "support/plain_memory.h"
@@ -15,6 +13,16 @@ constexpr size_t kMemoryBytes = 24 * kPageSize;
 
 auto& attached = *new std::map<Path, Qemu*>;
 
+Path moves_dir_of(const Machine& machine) { return machine.data_dir() / "move-files"; }
+
+using Motion = guest::DomainHost::Motion;
+Motion motion_of(const Qemu* qemu) {
+  if (qemu == nullptr) return Motion::kShutOff;
+  if (qemu->arriving) return Motion::kArriving;
+  if (qemu->running) return Motion::kRuns;
+  return qemu->hold ? Motion::kPausedOtherwise : Motion::kSuspended;
+}
+
 Libvirtd& answering(const Machine& machine) {
   if (libvirtd(machine).outages > 0) throw Error(Error::kUnknown, "libvirtd does not answer");
   return libvirtd(machine);
@@ -23,7 +31,7 @@ Libvirtd& answering(const Machine& machine) {
 // What Gangway and autostart may do.
 void run_unless_forbidden(Qemu& qemu) {
   Domain& domain = domains().at(qemu.uuid);
-  require(domain.excused || domain.wish == Domain::Wish::kRunning,
+  require(domain.wish == Domain::Wish::kRunning,
           "{} runs on {}, though its administrator stopped it", domain.name, qemu.machine->name);
   run_domain(qemu);
 }
@@ -53,12 +61,17 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     world().on_handover(qemu_.uuid);
   }
   std::string finish_arrival() override {
+    if (!qemu_.arriving) return "";
     if (libvirtd(*qemu_.machine).outages > 0 || !qemu_.alive) return "Finish has failed";
-    qemu_.arriving = false;
+    qemu_.arriving = qemu_.never_ran = false;
     world().on_handover(qemu_.uuid);
     return "";
   }
-  bool is_arriving() override { return live().arriving; }
+  bool forbid_resume() override {
+    if (qemu_.alive && qemu_.hold) qemu_.never_ran = true;
+    return qemu_.never_ran;
+  }
+  void stay_suspended() override { violation(domain().name + " is left suspended for nothing"); }
   std::string resume_arrival() override {
     if (!qemu_.hold) return "";
     if (world().hiccup_odds != 0 && world().one_in(6)) {
@@ -69,7 +82,8 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
       note("a domain died as it was resumed");
       run_unless_forbidden(qemu_);
       domain().qemu = &qemu_;
-      qemu_.alive = qemu_.running = false;
+      domain().may_be_off = true;
+      qemu_.alive = qemu_.running = qemu_.never_ran = false;
       throw Error(Error::kFailed, "QEMU has closed its monitor");
     }
     resume();
@@ -81,17 +95,18 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     require(!qemu_.arriving, "{} is resumed before its migration has ended", domain().name);
     require(!qemu_.is_outdated, "{} goes back to a copy that is older than its disk",
             domain().name);
-    require(domain().excused || domain().qemu == &qemu_ || domain().qemu->memory == qemu_.memory,
+    require(domain().qemu == &qemu_ || domain().qemu->memory == qemu_.memory,
             "promise 1: {} arrives with other memory", domain().name);
     if (*live().hold) run_unless_forbidden(qemu_);
     if (!*qemu_.hold && domain().qemu != &qemu_) note("a suspended domain moved");
     domain().qemu = &qemu_;
     qemu_.hold.reset();
+    qemu_.never_ran = false;
   }
   bool is_held() override { return qemu_.hold.has_value(); }
   bool is_alive() override { return qemu_.alive; }
   void destroy() override {
-    require(!qemu_.running || domain().excused, "{} was ended as it ran", domain().name);
+    require(!qemu_.is_the_guest(), "{} was ended as it ran", domain().name);
     qemu_.alive = qemu_.running = false;
     if (world().one_in(8)) libvirtd(*qemu_.machine).listed_until[qemu_.uuid] = now() + 1s;
   }
@@ -117,50 +132,37 @@ class Host : public guest::DomainHost {
       const Qemu* qemu = active_on(machine_, uuid);
       const bool active = qemu != nullptr || now() < libvirtd(machine_).listed_until[uuid];
       if (!definitions().contains(uuid) && !active) continue;
-      listed.push_back({uuid, domain.name, active});
-      if (qemu == nullptr || qemu->running) continue;
-      listed.back().motion =
-          qemu->hold || qemu->arriving ? Listed::kStopsForOtherReason : Listed::kSuspended;
+      listed.push_back({uuid, domain.name,
+                        active && qemu == nullptr ? Motion::kPausedOtherwise : motion_of(qemu),
+                        definitions().contains(uuid)});
     }
     return listed;
   }
-
+  void watch(std::function<void(std::string)> changed) override {
+    libvirtd(machine_).announce = [changed, daemon = machine_.daemon](const std::string& uuid) {
+      world().after(world().delay(1ms, 1s), daemon, [=] { changed(uuid); });
+    };
+  }
+  Stamp stamp_of(const proto::LibvirtDomain& domain) override {
+    Libvirtd& own = libvirtd(machine_);
+    const auto found = own.definitions.find(domain.uuid());
+    if (found == own.definitions.end()) return {};
+    return {own.stamps[domain.uuid()], found->second.autostart};
+  }
   std::optional<Description> describe(const std::string& uuid) override {
-    answering(machine_);
-    const Qemu* qemu = active_on(machine_, uuid);
-    if (qemu == nullptr) return std::nullopt;
-    return description(uuid, qemu->arriving || (qemu->migrating && qemu->hold));
-  }
-  std::optional<Description> describe_stopped(const std::string& uuid) override {
-    if (!definitions().contains(uuid) || active_on(machine_, uuid) != nullptr) return std::nullopt;
-    note("a host listed a domain that it had lost unseen");
-    return description(uuid, false);
-  }
-  Description description(const std::string& uuid, bool in_transit) {
     const auto definition = definitions().find(uuid);
-    Description found{.stamp = stamp_of(uuid), .in_transit = in_transit};
+    const Qemu* qemu = active_on(machine_, uuid);
+    if (qemu == nullptr || qemu->arriving) return std::nullopt;
+    Description found;
     found.definition.set_memory_bytes(kMemoryBytes);
     found.definition.mutable_libvirt()->set_uuid(uuid);
     found.definition.mutable_libvirt()->set_name(domains().at(uuid).name);
     if (domains().at(uuid).managed) found.definition.mutable_libvirt()->set_manager("Nova");
+    found.stamp = stamp_of(found.definition.libvirt());
     found.saved.set_persistent(definition != definitions().end());
-    found.saved.set_xml(found.saved.persistent() ? std::to_string(definition->second.version)
-                                                 : "0");
-    found.saved.set_autostart(found.saved.persistent() && definition->second.autostart);
+    found.saved.set_xml(std::to_string(found.saved.persistent() ? definition->second.version : 0));
+    found.saved.set_autostart(found.stamp.autostart);
     return found;
-  }
-
-  uint64_t stamp_of(const std::string& uuid) override {
-    return definitions().contains(uuid) ? libvirtd(machine_).stamps[uuid] : 0;
-  }
-  Stamps stamps_of_active(const proto::LibvirtDomain& domain) override {
-    Libvirtd& own = libvirtd(machine_);
-    return {.definition = own.definitions.contains(domain.uuid()) ? own.stamps[domain.uuid()] : 0};
-  }
-  uint64_t activity() override {
-    uint64_t sum = 0;
-    for (const auto& [uuid, stamp] : libvirtd(machine_).stamps) sum += stamp;
-    return sum;
   }
 
   // The only need is for the domain's name: "name UUID NAME".
@@ -175,67 +177,61 @@ class Host : public guest::DomainHost {
     return unmet;
   }
 
-  std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    const std::string kept = undefine(uuid);
-    if (saved.persistent())
-      answering(machine_).define(uuid, {std::stoi(saved.xml()), saved.autostart()});
-    return kept;
+  State state_of(const proto::LibvirtDomain& domain, const Path& directory) override {
+    const Qemu* own = attached[directory];
+    return {.motion = motion_of(active_on(machine_, domain.uuid())),
+            .is_defined = definitions().contains(domain.uuid()),
+            .autostart = stamp_of(domain).autostart,
+            .is_held = own != nullptr && own->alive && own->hold,
+            .never_ran = own != nullptr && own->never_ran && own->boot == machine_.boots};
   }
-  bool complete(const std::string& uuid, const proto::SavedDomain& saved, bool) override {
-    if (!answering(machine_).definitions.contains(uuid)) return false;
-    if (saved.autostart()) libvirtd(machine_).define(uuid, {definitions()[uuid].version, true});
-    return true;
+  void define_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+    require(is_fenced(machine_, domain.uuid()), "{} is defined without a move file", domain.name());
+    if (saved.persistent()) answering(machine_).define(domain.uuid(), {version_in(saved)});
+    libvirtd(machine_).unsynced.insert(domain.uuid());
   }
-  std::string undefine(const std::string& uuid) override {
-    return definitions().erase(uuid) != 0 ? "a folder" : "";
+  void sync_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain&) override {
+    answering(machine_).unsynced.erase(domain.uuid());
   }
-  bool has_managed_save(const std::string&) override { return false; }
-  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from,
-            uint64_t) override {
-    require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
-    if (active_on(machine_, uuid) != nullptr) return;
-    Domain& domain = domains().at(uuid);
-    require(!domain.managed, "{} is restarted behind its manager's back", domain.name);
-    if (saved.xml().empty() && (from == From::kSaved || !definitions().contains(uuid)))
-      throw Error(Error::kCorrupt, "its XML cannot be parsed");
-    if (starts_may_fail && world().one_in(3)) {
-      note("a start failed");
-      throw Error(Error::kFailed, "its disk is locked");
-    }
-    note(domain.qemu->machine == &machine_ ? "a domain was restarted on its own host"
-                                           : "a domain was restarted elsewhere");
-    for (const Qemu& other : qemus()) {
-      require(domain.excused || other.uuid != uuid || !other.alive || other.hold ||
-                  other.arriving || other.running || &other != domain.qemu ||
-                  domain.wish != Domain::Wish::kSuspended,
-              "promise 2: {} is suspended on {} and starts on {}", domain.name, other.machine->name,
-              machine_.name);
-    }
-    if (std::exchange(domain.may_be_booted, false) && domain.wish == Domain::Wish::kSuspended) {
-      note("a suspended domain was lost and booted");
-      domain.wish = Domain::Wish::kRunning;
-    }
-    boot_domain(machine_, uuid);
-  }
-  void label(const std::string&, const proto::LabelDomain&) override {}
-  void clear_autostart(const std::string& uuid) override {
-    if (!definitions().contains(uuid)) return;
-    definitions()[uuid].autostart = false;
-    Domain& domain = domains().at(uuid);
-    if (domain.may_lose_autostart && domain.qemu->machine == &machine_)
-      domain.definition.autostart = false;
-  }
-  void start_if_autostart(const std::string&) override {
+  void end_arrival(const proto::LibvirtDomain& domain, const Path&) override {
     answering(machine_);
-    autostart_domains(machine_);
+    if (Qemu* qemu = active_on(machine_, domain.uuid())) qemu->alive = !qemu->arriving;
   }
-  Path guards_dir() const override { return machine_.data_dir() / "domains"; }
-  void install_guard(const Path& guarded, const Path& permitted) override {
-    libvirtd(machine_).guarded = guarded;
-    libvirtd(machine_).permitted = permitted;
+  void discard_arrival(const proto::LibvirtDomain& domain, const Path&) override {
+    undefine(domain.uuid());
   }
 
+  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    if (definitions().contains(uuid)) throw Error(Error::kConflict, "it is defined already");
+    libvirtd(machine_).define(uuid, {version_in(saved)});
+  }
+  std::string undefine(const std::string& uuid) override {
+    answering(machine_).unsynced.erase(uuid);
+    domains().at(uuid).owed_autostart.erase(&machine_);
+    return definitions().erase(uuid) != 0 ? "a folder" : "";
+  }
+  void set_autostart(const std::string& uuid, bool autostart) override {
+    if (definitions().contains(uuid)) definitions()[uuid].autostart = autostart;
+  }
+  void start(const std::string& uuid) override {
+    if (!definitions().contains(uuid) || active_on(machine_, uuid) != nullptr) return;
+    Domain& domain = domains().at(uuid);
+    require(!is_fenced(machine_, uuid), "the hook refuses Gangway's own start of {}", domain.name);
+    require(domain.owed_autostart.contains(&machine_),
+            "promise 3: {} is booted on {}, where libvirt would not have", domain.name, machine_.name);
+    note("a move's winner made up for an autostart");
+    domain.wish = Domain::Wish::kRunning;
+    run_domain(boot_domain(machine_, uuid));
+  }
+  void label(const std::string&, const proto::LabelDomain&) override {}
+  Path moves_dir() const override { return moves_dir_of(machine_); }
+  void install_hook() override {}
+
  private:
+  static int version_in(const proto::SavedDomain& saved) {
+    if (saved.xml().empty()) throw Error(Error::kCorrupt, "its XML cannot be parsed");
+    return std::stoi(saved.xml());
+  }
   std::map<std::string, Domain::Definition>& definitions() {
     return answering(machine_).definitions;
   }
@@ -260,25 +256,32 @@ Libvirtd& libvirtd(const Machine& machine) {
   return (*all)[machine.name];
 }
 
-bool Libvirtd::may_start(const std::string& uuid) const {
-  if (guarded.empty() || exists(permitted / uuid)) return true;
-  const std::string asked = uuid + ".asked";
-  return !exists(guarded / uuid) && (!exists(guarded / asked) || exists(permitted / asked));
+bool is_fenced(const Machine& machine, const std::string& uuid) {
+  return exists(moves_dir_of(machine) / uuid);
 }
 
-void Libvirtd::note_stopped(const std::string& uuid, bool stopped) const {
-  if (guarded.empty()) return;
-  const Path file = guarded / (uuid + ".stopped");
-  if (!stopped) remove(file);
-  if (stopped && exists(guarded / uuid) && exists(permitted / uuid)) std::ofstream{file};
-  if (!stopped) remove(permitted / (uuid + ".migrated"));
-  if (stopped) remove(guarded / (uuid + ".runs"));
-  if (!stopped) std::ofstream{guarded / (uuid + ".runs")};
-}
-
-void Libvirtd::note_migrated(const std::string& uuid) const {
-  note_stopped(uuid, true);
-  if (!guarded.empty() && exists(permitted / uuid)) std::ofstream{permitted / (uuid + ".migrated")};
+// A change that is undone within one look has no event. Real ones may be lost too.
+void send_libvirt_events() {
+  using Sights = std::map<std::pair<std::string, std::string>, std::pair<Motion, uint64_t>>;
+  static auto& before = *new Sights;
+  Sights sights;
+  for (const Machine& machine : world().machines) {
+    Libvirtd& own = libvirtd(machine);
+    if (own.outages > 0) sights[{machine.name, ""}];
+    for (const auto& [uuid, definition] : own.definitions)
+      sights[{machine.name, uuid}].second = own.stamps[uuid];
+  }
+  for (const Qemu& qemu : qemus()) {
+    if (qemu.alive) sights[{qemu.machine->name, qemu.uuid}].first = motion_of(&qemu);
+  }
+  Sights changed;
+  std::ranges::set_symmetric_difference(before, sights, std::inserter(changed, changed.end()));
+  for (const auto& [where, sight] : changed) {
+    const Libvirtd& own = libvirtd(machine_named(where.first));
+    if (own.announce && (own.outages == 0 || where.second.empty())) own.announce(where.second);
+  }
+  before = std::move(sights);
+  world().after(20ms, nullptr, send_libvirt_events);
 }
 
 Qemu* active_on(const Machine& machine, const std::string& uuid) {
@@ -289,32 +292,35 @@ Qemu* active_on(const Machine& machine, const std::string& uuid) {
 }
 
 Qemu& boot_domain(Machine& machine, const std::string& uuid) {
+  Domain& domain = domains().at(uuid);
+  const int version = libvirtd(machine).definitions.at(uuid).version;
+  require(version == domain.definition.version || domain.may_lose_edit,
+          "{} is booted on {} from an old definition", domain.name, machine.name);
+  require(!libvirtd(machine).unsynced.contains(uuid),
+          "promise 3: {} is booted on {} without its TPM", domain.name, machine.name);
+  domain.owed_autostart.clear();
   Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
   for (size_t at = 0; at < kMemoryBytes; at += 512) qemu.memory[at] = world().random();
-  libvirtd(machine).note_stopped(uuid, false);
-  return *(domains().at(uuid).qemu = &qemu);
+  return *(domain.qemu = &qemu);
 }
 
 void run_domain(Qemu& qemu) {
   const Domain& domain = domains().at(qemu.uuid);
   for (const Qemu& other : qemus()) {
-    require(domain.excused || !other.running || other.uuid != qemu.uuid || &other == &qemu,
+    require(domain.is_untraceable || !other.running || other.uuid != qemu.uuid || &other == &qemu,
             "promise 2: {} runs on {} and starts on {}", domain.name, other.machine->name,
             qemu.machine->name);
   }
   for (Qemu& other : qemus())
-    other.is_outdated |= other.uuid == qemu.uuid && other.hold && !domain.excused;
+    other.is_outdated |= other.uuid == qemu.uuid && other.hold && !domain.is_untraceable;
   qemu.is_outdated = false;
   qemu.running = true;
 }
 
 void autostart_domains(Machine& machine) {
   for (const auto& [uuid, definition] : libvirtd(machine).definitions) {
-    if (!definition.autostart || active_on(machine, uuid) != nullptr) continue;
-    if (!libvirtd(machine).may_start(uuid)) {
-      note("the guard refused an autostart");
-      continue;
-    }
+    if (domains().at(uuid).definition.autostart) domains().at(uuid).owed_autostart.insert(&machine);
+    if (!definition.autostart || is_fenced(machine, uuid)) continue;
     spdlog::info("libvirt on {} starts {}", machine.name, uuid);
     domains().at(uuid).wish = Domain::Wish::kRunning;
     run_domain(boot_domain(machine, uuid));
@@ -326,22 +332,22 @@ std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDe
   const std::string& uuid = guest.libvirt().uuid();
   Qemu* qemu = active_on(machine, uuid);
   if (how == guest::Start::kEmpty) {
-    if (qemu != nullptr || !answering(machine).may_start(uuid)) {
+    answering(machine);
+    if (qemu != nullptr || is_fenced(machine, uuid)) {
       throw Error(Error::kFailed, "libvirt will not take the domain in");
     }
     qemu = &qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
-    qemu->arriving = true;
+    qemu->arriving = qemu->never_ran = true;
   }
   if (qemu == nullptr) throw Error(Error::kNotFound, "the domain has stopped");
-  if (how == guest::Start::kBoot) qemu->hold = true;
   return std::make_unique<Instance>(*(attached[directory] = qemu));
 }
 
 std::unique_ptr<guest::Vmm> adopt_domain(const Path& directory) {
-  const auto found = attached.find(directory);
-  if (found == attached.end() || !found->second->alive) return nullptr;
-  if (found->second->hold) note("a held domain was adopted");
-  return std::make_unique<Instance>(*found->second);
+  Qemu* qemu = attached[directory];
+  if (qemu == nullptr || !qemu->alive) return nullptr;
+  if (qemu->hold) note("a held domain was adopted");
+  return std::make_unique<Instance>(*qemu);
 }
 
 }  // namespace gangway::sim

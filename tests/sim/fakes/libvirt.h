@@ -23,51 +23,54 @@ struct Domain {
   Definition definition;
 
   Qemu* qemu = nullptr;  // the last that was the guest
-  // Its host lost power before any daemon could report what the administrator had done.
-  bool excused = false;
-  // It was suspended, and a copy of it has lost power. If it is booted, it is to run.
-  bool may_be_booted = false;
-  // Others moved it back to a host that had not yet removed its old definition.
-  bool may_lose_autostart = false;
-  bool is_evacuated = false;  // out of the ledger's sight, which has yet to follow it
+  bool may_be_off = false;  // a fault has ended a copy that was the guest, or could have been
+  // Its destination lost power before the commit, so the source's older definition may come back.
+  bool may_lose_edit = false;
+  // Others migrated it on from a destination that then lost power before the commit. Nobody is left
+  // who knows that, so the source may keep a definition too.
+  bool is_untraceable = false;
+  std::set<const Machine*> owed_autostart;  // they have booted with its definition since it last ran
 };
 
 struct Qemu {
   std::string uuid;
   Machine* machine = nullptr;
   std::string memory;
+  int boot = machine->boots;
   bool alive = true;
   bool running = false;
   bool is_outdated = false;  // another copy has run while this one was held
-  bool arriving = false;     // libvirt ends it if the daemon dies
+  bool arriving = false;     // nobody can resume it
+  bool never_ran = false;    // as in guest::DomainHost::State
   bool migrating = false;    // a job of Gangway's keeps others from migrating it
   std::optional<bool> hold;  // whether it was running
+
+  bool is_the_guest() const { return alive && !arriving && !hold; }
 };
 
 struct Libvirtd {
   std::map<std::string, Domain::Definition> definitions;  // by UUID
   std::map<std::string, uint64_t> stamps;                 // how often each has been defined
+  std::set<std::string> unsynced;            // arrivals whose firmware variables and TPM are
   std::map<std::string, Time> listed_until;  // it may be slow to see that a process has ended
   int outages = 0;
-  Path guarded, permitted;
+  std::function<void(std::string uuid)> announce;
 
   void define(const std::string& uuid, Domain::Definition definition) {
     definitions[uuid] = definition;
     ++stamps[uuid];
   }
-  bool may_start(const std::string& uuid) const;
-  void note_stopped(const std::string& uuid, bool stopped) const;  // as the guard's hook does
-  void note_migrated(const std::string& uuid) const;               // likewise
 };
 
 std::map<std::string, Domain>& domains();  // by UUID
 std::deque<Qemu>& qemus();
-inline bool starts_may_fail = false;
 Libvirtd& libvirtd(const Machine& machine);
 Qemu* active_on(const Machine& machine, const std::string& uuid);
+bool is_fenced(const Machine& machine, const std::string& uuid);  // by a move file
+void send_libvirt_events();  // from now on
 
-Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused
-void run_domain(Qemu& qemu);                                   // it checks that it may
+Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused; it checks that it may
+void run_domain(Qemu& qemu);                                   // likewise
 void autostart_domains(Machine& machine);
 
 std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDefinition& guest,

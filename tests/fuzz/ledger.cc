@@ -76,7 +76,7 @@ constexpr uint64_t kInstance = 1;
 constexpr uint64_t kMove = 2;
 constexpr std::array kMethods{"ChangeGuest",     "ReportMoveStats", "RegisterHost", "CheckIn",
                               "ListAssignments", "CheckGang",       "GetVaultKey",  "ElectLeader",
-                              "GetSavedDomain",  "CheckLeftover"};
+                              "GetSavedDomain",  "Notices"};
 enum Caller : char { kSource, kDestination, kMirror };
 constexpr std::array kHosts{"s", "d", "m"};
 
@@ -213,6 +213,19 @@ std::string open_and_hand_over(bool hand_over) {
   return opening + call(kDestination, change);
 }
 
+std::string open_a_domain() {
+  auto change = from_json<ChangeGuest>(R"({"guest": "v", "open": {"id": 5, "instance": 4,
+      "gang": "x", "destination": "d", "saved": "EAE=", "definition": {"name": "v",
+      "memory_bytes": 4096, "libvirt": {"uuid": "00000000-0000-0000-0000-000000000000",
+      "name": "v", "needs": ["file /"]}}}})");
+  auto order = from_json<proto::MoveOrder>(
+      R"({"id": 5, "gang": "x", "guest": "v", "source": "s", "destination": "d"})");
+  order.set_uuid(change.open().definition().libvirt().uuid());
+  ledger::sign_order(open_drain(), order);
+  change.mutable_open()->set_signature(order.signature());
+  return call(kSource, change);
+}
+
 // As deep as a request may nest. It is stored one level deeper.
 std::string deeply_nested_stats() {
   ChangeGuest change;
@@ -242,13 +255,13 @@ std::vector<std::string> seeds() {
       handed_over + change(kDestination, R"("image_lost": {"id": 2, "boot_id": "b"})") + questions,
       handed_over + change(kDestination, R"("report": {"what": "DIED", "instance": 2})"),
       handed_over + deeply_nested_stats(),
-      call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"boot_id": "b",
-          "saved": "EAE=", "definition": {"name": "v", "memory_bytes": 4096, "libvirt":
-          {"uuid": "00000000-0000-0000-0000-000000000000", "name": "v", "needs": ["file /"]}}}})") +
-          call<proto::CheckLeftover>(kMirror, R"({"first_instance": 5, "remove": true})") +
-          call<proto::GetSavedDomain>(kMirror, R"({"guest": "v"})") +
-          call<ChangeGuest>(kMirror,
-                            R"({"guest": "v", "report": {"what": "GONE", "instance": 5}})"),
+      open_a_domain() + call<proto::GetSavedDomain>(kDestination, R"({"guest": "v"})") +
+          call<ChangeGuest>(kDestination,
+                            R"({"guest": "v", "hand_over": {"id": 5, "boot_id": "b"}})") +
+          call<ChangeGuest>(kDestination,
+                            R"({"guest": "v", "report": {"what": "GIVEN_BACK", "instance": 5}})") +
+          call<proto::ListAssignments>(kSource, "{}") +
+          call<ChangeGuest>(kSource, R"({"guest": "v", "settled": {"move": 5}})"),
       opened + change(kDestination, R"("abort": {"id": 2, "reason": "é"})") +
           call<proto::ReportMoveStats>(kSource, R"({"id": 2, "stats": {"throttled": 0.5}})"),
       change(kSource, R"("abort": {"id": 2})") + opened + change(kMirror, R"("confirm": {})"),

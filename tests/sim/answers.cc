@@ -37,7 +37,7 @@ std::vector<Fact> find_facts() {
   for (const auto& [uuid, domain] : domains()) {
     Fact& fact = facts.emplace_back(uuid);
     fact.is_due = domain.wish == Domain::Wish::kRunning && !domain.is_untraceable &&
- (domain.qemu->alive || !domain.may_be_off);
+                  (domain.qemu->alive || !domain.may_be_off);
     for (const Qemu& qemu : qemus()) {
       if (qemu.uuid != uuid || !qemu.alive) continue;
       if (qemu.running) fact.runs_on.insert(qemu.machine->name);

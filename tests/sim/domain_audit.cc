@@ -43,8 +43,9 @@ void check_write(const std::string& key, const std::string& before, const std::s
   MoveRecord move;
   if (!key.starts_with("/gangway/moves/") || after.empty() || !move.ParseFromString(after)) return;
   if (!before.empty() && was.ParseFromString(before)) {
-    return require(was.outcome() == move.outcome() && was.domain().keeper() == move.domain().keeper(),
-                   "promise 2: a move of {} has two outcomes", move.guest());
+    return require(
+        was.outcome() == move.outcome() && was.domain().keeper() == move.domain().keeper(),
+        "promise 2: a move of {} has two outcomes", move.guest());
   }
   note("a move was " + MoveRecord::Outcome_Name(move.outcome()));
   if (move.domain().is_shut_off() && move.domain().keeper() == move.source()) {

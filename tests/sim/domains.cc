@@ -47,7 +47,8 @@ void lose_power(Machine& machine) {
     const auto record = record_of_domain(uuid);
     const bool is_winner = record && record->has_uncommitted() && record->owner() == machine.name;
     // A handover may be on its way to the store.
-    const bool may_win = record && record->move().destination() == machine.name && domain.qemu->hold;
+    const bool may_win =
+        record && record->move().destination() == machine.name && domain.qemu->hold;
     domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
     domain.may_lose_edit |= is_winner;
     domain.is_untraceable |= is_winner && !libvirtd(machine).definitions.contains(uuid);
@@ -173,9 +174,9 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     // A move has taken the autostart away, so nobody can switch it off.
     const bool keeps_autostart = is_moving || record_of_domain(uuid);
     if (!keeps_autostart) domain.definition.autostart = !domain.managed && world().one_in(2);
-    libvirt.define(uuid, {++domain.definition.version, keeps_autostart
-                                                           ? libvirt.definitions[uuid].autostart
-                                                           : domain.definition.autostart});
+    libvirt.define(
+        uuid, {++domain.definition.version, keeps_autostart ? libvirt.definitions[uuid].autostart
+                                                            : domain.definition.autostart});
     if (is_moving) note("others edited a moving domain");
   } else if (!qemu.migrating) {
     migrate(domain, qemu, any_host());
@@ -259,8 +260,8 @@ void run_domain_workload(uint64_t seed) {
   world().on_handover = [](const std::string& uuid) {
     const auto record = record_of_domain(uuid);
     if (!busy || !record || !world().one_in(4)) return;
-    const std::string& other = record->has_move() ? record->move().destination()
-                                                  : record->uncommitted().move().source();
+    const std::string& other =
+        record->has_move() ? record->move().destination() : record->uncommitted().move().source();
     Machine& end = machine_named(world().one_in(2) ? record->owner() : other);
     const bool is_blackout = world().one_in(16);
     world().after(world().between(0us, 20ms), nullptr,

@@ -160,21 +160,6 @@ class ServiceTest : public testing::Test {
   Client* destination_ = nullptr;
 };
 
-TEST_F(ServiceTest, ABootThatIsKnownToHaveEndedTakesUpNoDomain) {
-  run([&]() -> Task<> {
-    co_await prepare();
-    proto::PowerRecord off;
-    off.set_boot_id("boot");
-    off.set_evidence("it is off");
-    co_await cluster_.put(ledger().power.key("source"), off.SerializeAsString());
-    for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
-    ChangeGuest request;
-    request.mutable_take_up()->set_boot_id("boot");
-    const auto refusal = co_await try_await(change(source_, request));
-    EXPECT_TRUE(refusal && refusal->kind() == Error::kDenied);
-  });
-}
-
 TEST_F(ServiceTest, AnAcceptanceCoversEveryMarkOfTheLostEra) {
   run([&]() -> Task<> {
     co_await prepare();
@@ -432,20 +417,10 @@ TEST_F(ServiceTest, AHostsWritesUseUpItsOwnShareAndNoOther) {
   run([&]() -> Task<> {
     co_await prepare();
     Client* flooder = co_await host("flooder", {0});
-    ChangeGuest change;
-    change.set_guest("flood");
-    ChangeGuest::TakeUp& request = *change.mutable_take_up();
-    request.set_boot_id("boot");
-    request.set_saved(std::string(32 * kKiB, 'x'));
-    request.mutable_definition()->set_name("flood");
-    request.mutable_definition()->set_memory_bytes(kPageSize);
-    request.mutable_definition()->mutable_libvirt()->set_name("flood");
-    request.mutable_definition()->mutable_libvirt()->set_uuid(
-        "00000000-0000-0000-0000-000000000001");
-    for (int i = 0; i < 200; ++i) {
-      const auto record = co_await settle([&] { return flooder->change(change); });
-      request.set_previous_instance(record->instance());
-    }
+    proto::Notices notices;
+    notices.set_id(1);
+    for (int i = 0; i < 2000; ++i) notices.add_notices();
+    EXPECT_TRUE(co_await settle([&] { return flooder->store_notices(notices); }));
     etcd::Transaction whole_share;
     whole_share.writes["k"] = std::string(24 * kMiB - 100 * kKiB, 'x');
     EXPECT_THROW(ledger().shares.charge("flooder", whole_share), Error);

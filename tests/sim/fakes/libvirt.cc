@@ -185,7 +185,8 @@ class Host : public guest::DomainHost {
             .is_held = own != nullptr && own->alive && own->hold,
             .never_ran = own != nullptr && own->never_ran && own->boot == machine_.boots};
   }
-  void define_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+  void define_arrival(const proto::LibvirtDomain& domain,
+                      const proto::SavedDomain& saved) override {
     require(is_fenced(machine_, domain.uuid()), "{} is defined without a move file", domain.name());
     if (saved.persistent()) answering(machine_).define(domain.uuid(), {version_in(saved)});
     libvirtd(machine_).unsynced.insert(domain.uuid());
@@ -218,7 +219,8 @@ class Host : public guest::DomainHost {
     Domain& domain = domains().at(uuid);
     require(!is_fenced(machine_, uuid), "the hook refuses Gangway's own start of {}", domain.name);
     require(domain.owed_autostart.contains(&machine_),
-            "promise 3: {} is booted on {}, where libvirt would not have", domain.name, machine_.name);
+            "promise 3: {} is booted on {}, where libvirt would not have", domain.name,
+            machine_.name);
     note("a move's winner made up for an autostart");
     domain.wish = Domain::Wish::kRunning;
     run_domain(boot_domain(machine_, uuid));

@@ -22,14 +22,15 @@ struct Domain {
   };
   Definition definition;
 
-  Qemu* qemu = nullptr;  // the last that was the guest
+  Qemu* qemu = nullptr;     // the last that was the guest
   bool may_be_off = false;  // a fault has ended a copy that was the guest, or could have been
   // Its destination lost power before the commit, so the source's older definition may come back.
   bool may_lose_edit = false;
   // Others migrated it on from a destination that then lost power before the commit. Nobody is left
   // who knows that, so the source may keep a definition too.
   bool is_untraceable = false;
-  std::set<const Machine*> owed_autostart;  // they have booted with its definition since it last ran
+  std::set<const Machine*>
+      owed_autostart;  // they have booted with its definition since it last ran
 };
 
 struct Qemu {
@@ -67,7 +68,7 @@ std::deque<Qemu>& qemus();
 Libvirtd& libvirtd(const Machine& machine);
 Qemu* active_on(const Machine& machine, const std::string& uuid);
 bool is_fenced(const Machine& machine, const std::string& uuid);  // by a move file
-void send_libvirt_events();  // from now on
+void send_libvirt_events();                                       // from now on
 
 Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused; it checks that it may
 void run_domain(Qemu& qemu);                                   // likewise

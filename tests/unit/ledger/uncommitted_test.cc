@@ -118,9 +118,6 @@ TEST_F(ArrivingDomain, ItGoesBackOnlyInTheSameBootAndBeforeItHasRun) {
 TEST_F(ArrivingDomain, TheSourceKeepsItsCopyAndItsDefinitionUntilThen) {
   EXPECT_TRUE(prune_image(guest_, 0).empty());
   EXPECT_EQ(by("b", "image_lost { id: 2 boot_id: 'boot' }"), MoveRecord::UNKNOWN);
-  EXPECT_THAT(report(Report::GONE).withdrawn_leftover, testing::StartsWith("a/"));
-  write(report(Report::RESUMED));
-  EXPECT_EQ(report(Report::GONE).withdrawn_leftover, "");
 }
 
 TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {
@@ -138,13 +135,6 @@ TEST_F(Uncommitted, NeitherEndSpeaksForTheOtherOrForAnEarlierBoot) {
   EXPECT_THROW(by("m", "image_lost { id: 2 boot_id: 'boot' }"), Error);
   by("b", kSynced, "next boot");
   EXPECT_FALSE(is_saved(guest_));
-}
-
-TEST_F(Uncommitted, ADomainThatReturnsIsNoLeftoverAtItsSource) {
-  guest_.mutable_definition()->mutable_libvirt();
-  const Effect effect = return_to_source(guest_, "", 0);
-  EXPECT_EQ(effect.former_owner, "b");
-  EXPECT_EQ(effect.guest->last_run(), 1);
 }
 
 TEST_F(Uncommitted, NoOtherMoveOpens) {

@@ -72,6 +72,12 @@ def _parser():
     sub.add_argument("--rate", help="of slow-link, such as 300Mbps, or slow-disk, such as 30MB/s")
     sub.add_argument("--cores", type=float, help="of slow-cpu, such as 0.25")
     sub.add_argument("--wait", type=_time, default=30, metavar="TIME", help="for a target (30s)")
+    sub.add_argument(
+        "--no-confirm",
+        dest="confirm",
+        action="store_false",
+        help="after cutting power, do not run `gangway host confirm-off`",
+    )
 
     sub = command(persistent.undo, "undo the faults in force, or those that match", directory)
     sub.add_argument("do", nargs="?", choices=FAULTS, metavar="DO")

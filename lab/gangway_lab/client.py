@@ -45,13 +45,13 @@ class Client:
             )
 
     def wait_for_guests(self, names, timeout):
-        """Until the agents have taken up those domains."""
+        """Until Gangway lists those domains."""
         deadline = time.monotonic() + timeout
         while names and (
             names := set(names) - {vm["name"] for vm in self.vms() if vm["state"] == "running"}
         ):
             if time.monotonic() > deadline:
-                raise LabError(f"Gangway did not take up {', '.join(sorted(names))}")
+                raise LabError(f"Gangway does not list {', '.join(sorted(names))}")
             time.sleep(0.1)
 
     def wait_for_hosts(self, count, timeout, check=lambda: None):

@@ -90,8 +90,10 @@ class Cluster:
             site = self.network.site_of(name)
             if self.guest_network:
                 site = self.guest_network.add_host(site, settings.macvtap)
+            own_disk = settings.system_disk and self.loop_disks
+            disk = LoopDisk(layout.system_disk(name), 0) if own_disk else None
             self.hosts[name].libvirt = libvirt_host.LibvirtHost(
-                layout, name, settings, site, cores.get(name)
+                layout, name, settings, site, cores.get(name), disk
             )
         return [self.hosts[name].libvirt for name in names]
 
@@ -127,7 +129,6 @@ class Cluster:
         layout = self.layout
         layout.drain_reports.mkdir()
         configs.issue_certificates(layout, self.scenario, self.network.addresses)
-        configs.write_power_probe(layout)
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
         configs.write_specs(layout, self.scenario, witness)
         configs.write_definitions(layout, self.scenario, layout.guest_spec)
@@ -152,6 +153,13 @@ class Cluster:
     def start_domains(self):
         libvirt_host.start_all(self.libvirt_hosts)
         linux.in_parallel(self._start_domain, self.scenario.domains())
+        for host in self.libvirt_hosts:
+            if host.disk:
+                host.disk.sync()
+
+    def disks_of(self, name):
+        libvirt = self.hosts[name].libvirt
+        return [self.disks[name], *([libvirt.disk] if libvirt and libvirt.disk else [])]
 
     def _start_domain(self, guest):
         domains.make_files(self.layout, guest)

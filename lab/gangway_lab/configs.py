@@ -1,7 +1,6 @@
 """Writes what Gangway and the guests are configured with: see docs/configuration.md."""
 
 import dataclasses
-import shlex
 import uuid
 
 from . import linux, tables
@@ -69,7 +68,6 @@ def for_host(layout, scenario, name, addresses, ports):
         config["control"] = {
             "api": endpoint(name, "api"),
             "default_cap": bit_rate(scenario.cap),
-            "power_probe": [layout.power_probe],
         }
         config["store"] = {"members": {host: endpoint(host, "store") for host in CONTROL_HOSTS}}
     return config
@@ -84,13 +82,6 @@ def write_host(files, config):
 
 def write_boot_id(files):
     files.boot_id.write_text(f"{uuid.uuid4()}\n")
-
-
-def write_power_probe(layout):
-    """A host is off while its `off` file exists."""
-    hosts = shlex.quote(str(layout.hosts))
-    layout.power_probe.write_text(f'#!/bin/sh\n[ -e {hosts}/"$1"/off ] && exit 2\nexit 0\n')
-    layout.power_probe.chmod(0o755)
 
 
 def write_client(layout, file, endpoints):

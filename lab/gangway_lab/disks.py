@@ -58,14 +58,14 @@ class PlainDisk:
 
     def wipe(self):
         empty(self._files.data_dir)
-        self._sync()
+        self.sync()
 
     def go_back_to_snapshot(self):
         empty(self._files.data_dir)
         linux.tool("cp", "-aT", "--sparse=always", self._files.snapshot, self._files.data_dir)
-        self._sync()
+        self.sync()
 
-    def _sync(self):
+    def sync(self):
         pass
 
     def corrupt(self, places, random):
@@ -171,7 +171,7 @@ class LoopDisk(PlainDisk):
         struct.pack_into("Q", status, 24, self._files.disk_image.stat().st_size)
         fcntl.ioctl(device, _LOOP_SET_STATUS, status)
 
-    def _sync(self):
+    def sync(self):
         linux.tool("sync", "--file-system", self._files.data_dir)
 
     def fill(self):
@@ -187,7 +187,7 @@ class LoopDisk(PlainDisk):
     def unfill(self):
         with contextlib.suppress(OSError):
             self._filler().unlink()
-            self._sync()
+            self.sync()
 
     def _filler(self):
         return Path(self._files.data_dir, "filler")

@@ -12,7 +12,9 @@ Each line has "event" and "ns" (CLOCK_MONOTONIC), and:
     power-on    hosts
     crashed     host, program, status a daemon ended, and not by the lab's hand
     usage       hosts                 what each host's daemons have used
-    final_check vms, copies           the ledger's list of guests, and the kernel's
+    virsh-start guest, host           the lab started a domain that a loss of power had stopped
+    final_check vms, copies,          Gangway's list of guests, the kernel's,
+                definitions, off      the hosts that define each domain, and those without power
 """
 
 import json

@@ -10,6 +10,8 @@ from typing import Callable
 
 from . import configs, disks, linux, processes
 from .errors import LabError
+from .fencing import Confirmation
+from .scenario import POWER_FAULTS
 from .slowness import Slowness
 
 CORRUPTED_PLACES = 100
@@ -38,12 +40,16 @@ class FaultInjector:
         self._full = collections.defaultdict(set)
         self._slow = collections.defaultdict(set)
         self._slowness = Slowness(cluster)
+        self._confirmations = {}  # by host
 
     def has_power(self, host):
         return not self._off[host]
 
-    def strike(self, do, target, hosts, limit=None, **details):
-        """Raises LabError, having done nothing, if the fault cannot be struck here."""
+    def strike(self, do, target, hosts, limit=None, confirm=True, **details):
+        """Raises LabError, having done nothing, if the fault cannot be struck here.
+
+        With `confirm`, Gangway is told of each host that the fault leaves without power.
+        """
         effect = {
             "kill": self._kill,
             "kill-libvirtd": self._kill_libvirtd,
@@ -67,7 +73,14 @@ class FaultInjector:
                 "struck", ns=began, do=do, target=target, hosts=hosts, **details
             )
             self.in_force.append(strike)
+            if confirm and do in POWER_FAULTS:
+                self._confirm_off(hosts)
         return strike
+
+    def _confirm_off(self, hosts):
+        for name in hosts:
+            if self._cluster.hosts[name].rack and name not in self._confirmations:
+                self._confirmations[name] = Confirmation(self._cluster.client, name)
 
     def undo(self, strike):
         """Safe to repeat."""
@@ -146,14 +159,13 @@ class FaultInjector:
         processes.send([pid for name in lit for pid in cluster.hosts[name].pids()], signal.SIGSTOP)
         processes.send(find(), signal.SIGSTOP)
         reconnect = cluster.network.cut(hosts, inbound=True)
-        linux.in_parallel(lambda name: cluster.disks[name].lose_power(), lit)
+        linux.in_parallel(lambda name: [disk.lose_power() for disk in cluster.disks_of(name)], lit)
         self._end(lit, find)
         cluster.network.drop_sockets(lit)
         cluster.events.add("power-off", hosts=lit, since_ns=began)
         for name in lit:
             self._killed[name].clear()
             self._without_libvirtd[name].clear()
-            cluster.hosts[name].files.off.touch()
         linux.in_parallel(self._forget_memory, lit)
         if spoil_disk:
             linux.in_parallel(lambda name: spoil_disk(cluster.disks[name]), hosts)
@@ -164,16 +176,15 @@ class FaultInjector:
         disks.empty(self._cluster.hosts[name].files.run_dir)
         if libvirt := self._cluster.hosts[name].libvirt:
             libvirt.forget_memory()
-        self._cluster.disks[name].recover()
+        for disk in self._cluster.disks_of(name):
+            disk.recover()
         self._slowness.follow_disk(name)
 
     def _power_on(self, hosts):
         for name in hosts:
-            files = self._cluster.hosts[name].files
-            files.off.unlink()
-            configs.write_boot_id(files)
-            if libvirt := self._cluster.hosts[name].libvirt:
-                libvirt.boot()
+            if confirmation := self._confirmations.pop(name, None):
+                confirmation.withdraw()
+            configs.write_boot_id(self._cluster.hosts[name].files)
         self._cluster.events.add("power-on", hosts=hosts)
         self._start_daemons(hosts)
 

@@ -1,5 +1,6 @@
-"""The last look at the guests: where the ledger has them, which processes live, and their proofs."""
+"""The last look at the guests: where Gangway lists them, which processes live, and their proofs."""
 
+import contextlib
 import signal
 import struct
 import time
@@ -16,28 +17,61 @@ def count_writes(layout, scenario):
     }
 
 
-def take(cluster, timeout):
+def take(cluster, has_power, timeout):
     """Waits up to `timeout` seconds for recovery to end, and then records what there is."""
     deadline = time.monotonic() + timeout
     while True:
-        try:
-            vms = {vm["name"]: vm for vm in cluster.client.vms()}
-        except LabError:
-            vms = None
-        copies = cluster.guest_copies()
-        if _settled(cluster.layout, vms, copies) or time.monotonic() > deadline:
+        found = _look(cluster, has_power)
+        if _settled(cluster, **found) or time.monotonic() > deadline:
             break
+        _start_stopped_domains(cluster, found)
         time.sleep(0.2)
-    asked = time.monotonic_ns()
+    asked, copies = time.monotonic_ns(), found["copies"]
     real_names = {guest.name for guest in cluster.real_guests}
     ask_for_proofs(cluster.layout, {n: each for n, each in copies.items() if n not in real_names})
     qemu_guests.write_proofs(cluster.layout, cluster.real_guests, copies, cluster.guest_network)
-    cluster.events.add("final_check", ns=asked, vms=vms, copies=copies)
+    cluster.events.add("final_check", ns=asked, **found)
 
 
-def _settled(layout, vms, copies):
+def _look(cluster, has_power):
+    try:
+        vms = {vm["name"]: vm for vm in cluster.client.vms()}
+    except LabError:
+        vms = None
+
+    def definitions(name):
+        found = {host.name: host.definition_of(name) for host in cluster.libvirt_hosts}
+        return {host: definition for host, definition in found.items() if definition}
+
+    with cluster.lock:
+        return {
+            "vms": vms,
+            "copies": cluster.guest_copies(),
+            "definitions": {guest.name: definitions(guest.name) for guest in cluster.real_guests},
+            "off": [name for name in cluster.hosts if not has_power(name)],
+        }
+
+
+def _start_stopped_domains(cluster, found):
+    """Starts each domain that a loss of power has stopped, as its administrator would.
+
+    It tries every host that has the definition. All but one must refuse.
+    """
+    cuts = [event["ns"] for event in cluster.events.read() if event["event"] == "power-off"]
+    for name, hosts in found["definitions"].items():
+        last = read_lines(cluster.layout.guest_log(name))[-1]
+        if found["copies"][name] or max(cuts, default=0) < last["monotonic_ns"]:
+            continue
+        for host in set(hosts).difference(found["off"]):
+            began = time.monotonic_ns()
+            with contextlib.suppress(LabError):
+                cluster.hosts[host].libvirt.virsh("start", name)
+                cluster.events.add("virsh-start", ns=began, guest=name, host=host)
+
+
+def _settled(cluster, vms, copies, definitions, off):
     def runs(name):
-        vm, last = vms[name], read_lines(layout.guest_log(name))[-1]
+        vm, last = vms[name], read_lines(cluster.layout.guest_log(name))[-1]
         return (
             copies[name] == [{"host": vm["host"], "pid": last["pid"]}]
             and last["event"] != "pause"
@@ -45,7 +79,18 @@ def _settled(layout, vms, copies):
             and not vm.get("destination")
         )
 
-    return vms is not None and all(runs(name) for name in copies if name in vms)
+    def is_at_rest(guest):
+        name = guest.name
+        if name not in definitions:
+            return name not in vms or runs(name)
+        lit = [each for host, each in definitions[name].items() if host not in off]
+        if not lit:  # it waits for its host's power
+            return not copies[name] and vms.get(name, {}).get("state") != "running"
+        return (
+            lit == [{"autostart": guest.family.hardware.autostart}] and name in vms and runs(name)
+        )
+
+    return vms is not None and all(map(is_at_rest, cluster.scenario.guests))
 
 
 def copies_among(pids, layout, names):

@@ -17,6 +17,10 @@ class LibvirtSettings:
     user: str = "root"
     ownership: bool = False  # libvirt sets the owners of disks, and takes guests/nfs/ for NFS
     tls: bool = False  # the hosts accept `virsh migrate --p2p --tls`
+    # A loss of power also drops unsynced writes to /etc/libvirt and /var/lib. That shows a missing
+    # sync in a move. It is off because what a test has just done with virsh is then lost too. Use it
+    # for power faults in moves. See journal/testing-domains-in-moves.md.
+    system_disk: bool = False
     allow: tuple = ()  # more entries for each host's guests.allow
     overlay: str | None = None  # laid over /usr, for other versions of libvirt and QEMU
 
@@ -51,6 +55,7 @@ def read_settings(table):
         "macvtap": boolean,
         "ownership": boolean,
         "tls": boolean,
+        "system_disk": boolean,
         "allow": list_of(text),
         "user": one_of(("root", "libvirt-qemu")),
         "overlay": where(text, os.path.isabs, "an absolute path"),

@@ -63,7 +63,6 @@ class HostFiles:
         self.store_log = self.home / "store.log"
         self.arrivals = self.home / "arrivals"
         self.boot_id = self.home / "boot-id"
-        self.off = self.home / "off"
         self.slow_disk = self.home / "slow-disk"  # while it exists, syncs are slow
         self.data_dir = lab.disks / name
         self.disk_image = lab.disks / f"{name}.ext4"
@@ -93,7 +92,6 @@ class Layout:
         self.client_config = self.root / "client.toml"
         self.inner_client_config = self.root / "inner-client.toml"
         self.certificates = self.root / "certificates"
-        self.power_probe = self.root / "power-probe"
         self.definitions = self.root / "vms.toml"
         self.hosts = self.root / "hosts"
         self.guests = self.root / "guests"
@@ -109,6 +107,10 @@ class Layout:
 
     def host(self, name):
         return HostFiles(self, name)
+
+    def system_disk(self, name):
+        """The files of that host's second disk, which has libvirt's folders."""
+        return HostFiles(self, f"{name}.system")
 
     def guest_spec(self, name):
         return self.guests / f"{name}.spec.json"

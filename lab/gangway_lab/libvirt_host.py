@@ -4,7 +4,6 @@ The host's programs are started through its `enter` script. That script gives th
 and its own /etc/libvirt, /run and /var folders. So its gangwayd finds libvirt where a real one does.
 """
 
-import contextlib
 import os
 import shlex
 import shutil
@@ -76,7 +75,7 @@ def others_can_reach(folder):
 def host_of(pid):
     """The host whose `enter` script the process or an ancestor went through, or None."""
     try:
-        return Path(f"/proc/{pid}/root/etc/libvirt/lab-host").read_text()
+        return Path(f"/proc/{pid}/root/var/cache/lab-host").read_text()
     except OSError:
         return None
 
@@ -87,8 +86,9 @@ def virsh(files, *arguments):
 
 
 class LibvirtHost:
-    def __init__(self, layout, name, settings, site, cores=None):
-        """`site` is the network namespace in which the host's domains run."""
+    def __init__(self, layout, name, settings, site, cores=None, disk=None):
+        """Its domains run in the network namespace `site`. `disk` is its system disk, if any."""
+        self.disk = disk
         self.name = name
         self._layout = layout
         self.files = layout.host(name)
@@ -104,6 +104,11 @@ class LibvirtHost:
 
     def _write_configuration(self, layout):
         root, user = self.files.libvirt, self._settings.user
+        for folder in ("etc", "lib") if self.disk else ():
+            on_disk = layout.system_disk(self.name).data_dir / folder
+            on_disk.mkdir()
+            root.mkdir(exist_ok=True)
+            (root / folder).symlink_to(on_disk)
         for folder in ("etc", "mount-points/libvirt", "lib", "log", _CAPABILITIES):
             (root / folder).mkdir(parents=True, exist_ok=True)
         self.files.libvirt_run.mkdir(exist_ok=True)
@@ -113,7 +118,8 @@ class LibvirtHost:
         (root / "etc/libvirtd.conf").write_text(libvirtd_conf)
         qemu_conf = _QEMU_CONF.format(user=user, ownership=self._settings.ownership)
         (root / "etc/qemu.conf").write_text(qemu_conf + _QEMU_TLS * tls)
-        (root / "etc/lab-host").write_text(self.name)
+        for folder in ("etc", "cache"):  # the second can be read after its disks have stopped
+            (root / folder / "lab-host").write_text(self.name)
         (root / "etc/lab-guests").unlink(missing_ok=True)
         (root / "etc/lab-guests").symlink_to(layout.guests)  # for lab/linux/qemu_probe.cc
         ids = {
@@ -232,25 +238,16 @@ class LibvirtHost:
     def virsh(self, *arguments):
         return virsh(self.files, *arguments)
 
+    def definition_of(self, name):
+        """What its disk has of that domain, even while the host is off. None if nothing."""
+        folder = self.files.libvirt / "etc/qemu"
+        if not (folder / f"{name}.xml").exists():
+            return None
+        return {"autostart": (folder / "autostart" / f"{name}.xml").is_symlink()}
+
     def forget_memory(self):
         """After a loss of power."""
         disks.empty(self.files.libvirt_run)
-
-    def boot(self):
-        """Does what systemd does with packaging/gangway.tmpfiles."""
-        etc = self.files.libvirt / "etc"
-        hooks = etc / "hooks/qemu.d"
-        copies = {
-            hooks / "gangway": etc / "gangway/hook.sh",
-            hooks / "gangway-spare": self.files.libvirt / "lib/gangway-guard/hook.sh",
-        }
-        with contextlib.suppress(OSError):
-            (hooks / "gangway-spare").unlink()
-        for hook, copy in copies.items():
-            if copy.exists() and not hook.exists():
-                with contextlib.suppress(OSError):  # the boot goes on
-                    hooks.mkdir(parents=True, exist_ok=True)
-                    shutil.copy(copy, hook)
 
 
 def start_all(hosts):

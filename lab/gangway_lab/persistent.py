@@ -47,7 +47,7 @@ def down(arguments):
     """Leaves the record: logs, configurations and certificates."""
     layout = _existing(arguments.dir)
     with contextlib.suppress(FileNotFoundError):
-        pid = int(layout.reaper_pid.read_text())
+        pid = processes.Process(int(layout.reaper_pid.read_text()))
         if "up" in processes.arguments(pid):  # and not some later owner of that id
             processes.send([pid], signal.SIGTERM)
             processes.wait_until(lambda pid: not processes.is_alive(pid), [pid])
@@ -86,7 +86,7 @@ def _existing(directory):
 
 
 def strike(arguments):
-    request = {key: getattr(arguments, key) for key in ("do", "target", "lasts", "wait")}
+    request = {key: getattr(arguments, key) for key in ("do", "target", "lasts", "wait", "confirm")}
     given = {key: value for key in ("rate", "cores") if (value := getattr(arguments, key))}
     options = Table(given, "the command line", {})
     request["limit"] = scenarios.read_limit(options, arguments.do)
@@ -171,7 +171,7 @@ class _Worker:
         self._injector = FaultInjector(cluster)
         self._random = random.Random(cluster.scenario.seed)
 
-    def strike(self, do, target, lasts, wait, limit):
+    def strike(self, do, target, lasts, wait, limit, confirm):
         try:
             scenario = self._cluster.scenario
             scenarios.parse_target(scenario.racks, scenario.guests)(target)
@@ -181,7 +181,9 @@ class _Worker:
         while True:
             try:
                 fault = scenarios.Fault(do, target, limit=limit)
-                strike = strike_now(self._cluster, self._injector, fault, self._random)
+                strike = strike_now(
+                    self._cluster, self._injector, fault, self._random, confirm=confirm
+                )
                 break
             except NotYet:
                 if time.monotonic() > deadline:
@@ -205,7 +207,7 @@ class _Worker:
         self.describe()
 
     def final_check(self, timeout):
-        final_check.take(self._cluster, timeout)
+        final_check.take(self._cluster, self._injector.has_power, timeout)
         self._cluster.note_usage()
 
     def describe(self):

@@ -30,9 +30,25 @@ def _status(pid):
     return _read(pid, "stat").rpartition(b")")[2].split()
 
 
+class Process(int):
+    """A process id that stands for the process that has it now, and for no later owner of the id."""
+
+    def __new__(cls, pid, fields=None):
+        process = super().__new__(cls, pid)
+        process.born = _birth(fields or _status(pid))
+        return process
+
+
+def _pinned(pid):
+    return pid if isinstance(pid, Process) else Process(pid)
+
+
 def birth(pid):
     """When that process began, which tells it from a later owner of its id. None if it has ended."""
-    fields = _status(pid)
+    return _birth(_status(pid))
+
+
+def _birth(fields):
     # Most ids go to threads, which have no exit signal. A signal to one would hit its whole process.
     if not fields or fields[35] == b"-1":
         return None
@@ -41,7 +57,8 @@ def birth(pid):
 
 
 def is_alive(pid):
-    return birth(pid) is not None
+    born = _pinned(pid).born
+    return born is not None and birth(pid) == born
 
 
 def is_stopped(pid):
@@ -49,11 +66,11 @@ def is_stopped(pid):
 
 
 def descendants(root):
-    """The parent of each, by process id."""
+    """The parent of each, by Process."""
     children = {}
     for name in os.listdir("/proc"):
         if name.isdigit() and (fields := _status(name)):
-            children.setdefault(int(fields[1]), []).append(int(name))
+            children.setdefault(int(fields[1]), []).append(Process(int(name), fields))
     found, queue = {}, [root]
     for parent in queue:
         for child in children.get(parent, ()):
@@ -74,9 +91,20 @@ def paths_of(pid):
 
 
 def send(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
+    """Signals through a pidfd, which cannot come to mean another process after it was checked."""
+    for process in map(_pinned, pids):
+        try:
+            descriptor = os.pidfd_open(process)
+        except OSError:
+            if is_alive(process):
+                raise
+            continue
+        try:
+            with contextlib.suppress(ProcessLookupError):
+                if is_alive(process):
+                    signal.pidfd_send_signal(descriptor, number)
+        finally:
+            os.close(descriptor)
 
 
 def wait_until(holds, pids):
@@ -87,9 +115,9 @@ def wait_until(holds, pids):
 
 def kill(pids):
     """Returns once none of them can run."""
-    births = {pid: born for pid in pids if (born := birth(pid))}
-    send(births, signal.SIGKILL)
-    wait_until(lambda pid: birth(pid) != births[pid], births)
+    doomed = list(map(_pinned, pids))
+    send(doomed, signal.SIGKILL)
+    wait_until(lambda process: not is_alive(process), doomed)
 
 
 def kill_descendants():

@@ -105,5 +105,5 @@ def _drain(cluster, arguments):
     elif status is None:
         print(f"lab: gave up on the drain after {scenario.deadline:.0f} s", file=sys.stderr)
     schedule.finish()
-    final_check.take(cluster, _RECOVERY_TIMEOUT if status is not None else 0)
+    final_check.take(cluster, injector.has_power, _RECOVERY_TIMEOUT if status is not None else 0)
     cluster.note_usage()

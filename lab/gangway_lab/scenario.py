@@ -49,6 +49,7 @@ ROLES = (
     "rack-lead",
     "destination-lead",
     *CONTROL_ROLES,
+    "everything",
 )
 QEMU_ROLES = tuple("web database compiler memory disk scripted churn nested steady".split())
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")

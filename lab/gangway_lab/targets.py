@@ -26,6 +26,8 @@ class Targets:
             return [target]
         if target in self._cluster.scenario.racks:
             return list(self._cluster.scenario.racks[target].hosts)
+        if target == "everything":
+            return list(self._cluster.hosts)
         try:
             if target == "store-quorum":
                 return self._quorum()

@@ -50,7 +50,6 @@ void EventLog::paused(Stop stop, const std::function<void()>& finish_io) {
   finish_io();
   Json line = Json::object();
   if (spec_.witness) line["sha256"] = subject_.sha256();
-  if (const auto image = subject_.image_sha256(); !image.empty()) line["image_sha256"] = image;
   append(spec_.log, "pause", last_instant, std::move(line));
   if (stop == Stop::kPause) wait_if_held_paused();
 }

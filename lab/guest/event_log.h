@@ -14,8 +14,6 @@ class Subject {
   virtual ~Subject() = default;
   virtual uint64_t writes() const = 0;
   virtual std::string sha256() const = 0;  // of all its memory
-  // Of what an exported image holds, as of the last sha256(). Empty if that is all its memory.
-  virtual std::string image_sha256() const { return {}; }
 };
 
 enum class Stop { kPause, kQuiet };  // kQuiet: only to let its I/O finish

@@ -120,20 +120,11 @@ class Probe final : public Subject {
       return 0;
     };
     qemu_ram_foreach_block(note, &blocks);
-    // An exported image has the large blocks: the largest first, and those of one size by name.
-    // In that order one pass gives both hashes.
-    constexpr size_t kMaxSmallBlockBytes = 2 << 20;
-    std::multimap<size_t, void*, std::greater<>> by_size;
-    for (const auto& [name, block] : blocks)
-      by_size.emplace(qemu_ram_get_used_length(block), block);
     Sha256 hash;
-    for (const auto& [bytes, block] : by_size) {
-      hash.add({qemu_ram_get_host_addr(block), bytes});
-      if (bytes > kMaxSmallBlockBytes) image_sha256_ = Sha256(hash).hex();
-    }
+    for (const auto& [name, block] : blocks)
+      hash.add({qemu_ram_get_host_addr(block), qemu_ram_get_used_length(block)});
     return hash.hex();
   }
-  std::string image_sha256() const override { return image_sha256_; }
 
  private:
   void note_throttle(int percent_held) {
@@ -143,7 +134,6 @@ class Probe final : public Subject {
     held_ = percent;
   }
 
-  mutable std::string image_sha256_;
   Spec spec_;
   EventLog event_log_;
   std::atomic<bool> running_ = true;

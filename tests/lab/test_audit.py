@@ -1,6 +1,7 @@
 """The audit passes a true record, and catches each violation that is planted in one."""
 
 import hashlib
+from dataclasses import replace
 from pathlib import Path
 
 import numpy
@@ -243,3 +244,52 @@ def test_jitter_neither_invents_an_excess_nor_hides_one(lateness_ns):
     assert 0.998 < at_least <= 0.9999 <= at_most
     burst = sampled(lambda t: t * full * 0.95 + (t > 2) * full * 0.055, lateness_ns)
     assert "times the cap" in " ".join(cap.check(record, burst))
+
+
+DOMAINS = scenario.load(Path(__file__).parents[2] / "scenarios/demo-libvirt.toml")
+DOMAIN = DOMAINS.guests[0].name
+
+
+def with_autostart(value):
+    guest = DOMAINS.guests[0]
+    family = replace(guest.family, hardware=replace(guest.family.hardware, autostart=value))
+    return replace(DOMAINS, guests=[replace(guest, family=family)])
+
+
+def test_planted_in_a_domains_log():
+    def complaints(last, *events, fleet=with_autostart(False)):
+        record = Record(fleet, [power_off(FIRST, 5), *events], {DOMAIN: [*MOVED, last]})
+        return " ".join(history.follow(record, DOMAIN).violations)
+
+    at_home = line("start", FIRST, 9, 0) | {"pid": 7}
+    power_on = event("power-on", 6, hosts=[FIRST])
+    assert complaints(at_home, power_on, fleet=with_autostart(True)) == ""
+    assert complaints(at_home, power_on, event("virsh-start", 8, guest=DOMAIN, host=FIRST)) == ""
+    assert "nor by autostart" in complaints(at_home, power_on)
+    assert "nor by autostart" in complaints(ANEW, power_on, fleet=with_autostart(True))
+    assert "earlier memory" in complaints(line("resume", SECOND, 9, 50, loaded=True))
+
+
+def test_planted_in_a_domains_definitions():
+    def complaints(hosts, alive=(ARRIVE,), dead=(), autostart=True, listed="running"):
+        found = {
+            "vms": {DOMAIN: {"host": FIRST, "state": listed}},
+            "copies": {DOMAIN: alive},
+            "definitions": {DOMAIN: dict.fromkeys(hosts, {"autostart": autostart})},
+            "off": [SOURCE, *dead],
+        }
+        events = [struck("power-loss", host, 4) for host in dead]
+        events += [event("returned", 5, status=0), event("final_check", 6, **found)]
+        proofs = {DOMAIN: [ARRIVE | {"event": "proof", "ok": True}]}
+        return " ".join(outcome.check_final_state(Record(DOMAINS, events, {DOMAIN: MOVED}, proofs)))
+
+    assert complaints([FIRST]) == ""
+    assert "defined on no host" in complaints([])
+    assert "no definition there" in complaints([SECOND])
+    assert "autostart" in complaints([FIRST], autostart=False)
+    assert f"defined on {SOURCE} and {FIRST}" in complaints([SOURCE, FIRST])
+    assert complaints([SOURCE, FIRST], dead=[SOURCE]) == ""
+    assert "is lost" in complaints([FIRST], alive=[])
+    assert complaints([FIRST], alive=[], dead=[FIRST], listed="unknown") == ""
+    assert "its host is off" in complaints([FIRST], alive=[], dead=[FIRST])
+    assert "is lost" in complaints([FIRST, SECOND], alive=[], dead=[FIRST], listed="unknown")

@@ -65,7 +65,7 @@ class _Follower:
             self._check_image_was_damaged(lines[-1])
 
     def _is_restorable(self):
-        """A real guest is always started from its definition."""
+        """A domain has no image. Once it has stopped, it can only be booted."""
         return not self._record.family(self._name).qemu
 
     def _violation(self, what):
@@ -118,7 +118,7 @@ class _Follower:
         """The destination lost power before the commit, so the paused instance runs again."""
         self.history.restored += 1
         self._check_fenced(last, line)
-        self._check_has_no_disk(line)
+        self._check_is_restorable(line)
         self._compare(self._paused_copy, line)
         self._paused_copy = None
 
@@ -140,11 +140,24 @@ class _Follower:
         if pause and not died and not any(line["host"] in fault["hosts"] for fault in faults):
             self._violation(f"ran on at {line['host']}, though its move there is reported aborted")
 
-    def _check_has_no_disk(self, line):
-        if self._record.family(self._name).own_disk:
-            self._violation(
-                f"was restored on {line['host']}, though it had run with a writable disk"
-            )
+    def _check_is_restorable(self, line):
+        if not self._is_restorable():
+            self._violation(f"went back to earlier memory on {line['host']}, though it is a domain")
+
+    def _check_who_booted(self, last, line):
+        """Gangway boots a domain only where libvirt's autostart would have."""
+
+        def meanwhile(kind):
+            span = range(last["monotonic_ns"], line["monotonic_ns"])
+            return [event for event in self._record.all(kind) if event["ns"] in span]
+
+        host = line["host"]
+        by_hand = any(
+            (e["guest"], e["host"]) == (self._name, host) for e in meanwhile("virsh-start")
+        )
+        host_booted = any(host in event["hosts"] for event in meanwhile("power-on"))
+        if not by_hand and not (host_booted and self._record.family(self._name).hardware.autostart):
+            self._violation(f"was booted on {host}, and neither by `virsh start` nor by autostart")
 
     def _end_of_pause(self, pause, line, outcome):
         self._compare(pause, line)
@@ -182,7 +195,7 @@ class _Follower:
         if last["event"] == "pause":
             self._note_unseen_handover(last, line)
         self._check_fenced(last, line)
-        self._check_has_no_disk(line)
+        self._check_is_restorable(line)
         self._check_paused_copy_was_lost(line)
         if self._image:
             self._compare(self._image[0], line)
@@ -191,6 +204,8 @@ class _Follower:
 
     def _reboot(self, last, line):
         self.history.rebooted += 1
+        if not self._is_restorable():
+            self._check_who_booted(last, line)
         # It may have been committed to a host that failed before it could run there.
         in_a_pause = last["event"] == "pause" and self._paused_copy is not last
         unseen = self._committed_to(last) if in_a_pause else None

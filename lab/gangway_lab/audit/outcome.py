@@ -26,6 +26,8 @@ def check_final_state(record):
         lines = [line for line in record.logs[name] if line["monotonic_ns"] <= final_check["ns"]]
         if lines:
             yield from _check_guest(record, final_check, name, lines[-1], copies, excused)
+        if name in final_check.get("definitions", {}) and not excused:
+            yield from _check_definitions(record, final_check, name, copies)
         for line in record.side_logs[name]:
             if line["event"] == "proof" and not line["ok"]:
                 yield f"{name} is corrupt on {line['host']}: its proof fails"
@@ -43,6 +45,28 @@ def _ever_lost_power(record, lines):
 def _store_is_struck(record, faults):
     struck = {host for fault in faults for host in fault["hosts"]}
     return sum(not record.scenario.rack_of(host) for host in struck) >= 2
+
+
+def _check_definitions(record, final_check, name, copies):
+    """A host that a fault keeps off may have a definition from a move that it could not settle."""
+    defined = final_check["definitions"][name]
+    faults = (fault for fault in record.faults() if fault["until"] > final_check["ns"])
+    dead = {host for fault in faults for host in fault["hosts"]}.intersection(final_check["off"])
+    homes = sorted(set(defined) - dead)
+    if not defined:
+        yield f"{name} is defined on no host"
+    elif len(homes) > 1:
+        yield f"{name} is defined on {' and '.join(homes)}"
+    elif strays := {copy["host"] for copy in copies}.difference(homes):
+        yield f"{name} has a copy on {min(strays)}, but no definition there"
+    elif homes and defined[homes[0]]["autostart"] != record.family(name).hardware.autostart:
+        yield f"{name} has not kept its setting of autostart on {homes[0]}"
+
+
+def _waits_for_power(final_check, name):
+    """Nobody starts a domain on another host."""
+    defined = final_check.get("definitions", {}).get(name)
+    return defined and set(defined) <= set(final_check["off"])
 
 
 def _check_guest(record, final_check, name, last, copies, excused):
@@ -65,7 +89,10 @@ def _check_guest(record, final_check, name, last, copies, excused):
         ):
             yield f"{name} died on {host}, which had kept its power"
         return
-    if not alive:
+    if not copies and _waits_for_power(final_check, name):
+        if (final_check["vms"] or {}).get(name, {}).get("state") == "running":
+            yield f"{name} is listed as running, though its host is off"
+    elif not alive:
         yield f"{name} is lost: no copy of it runs (it last ran on {host})"
     elif last["event"] == "pause":
         yield f"{name} was left paused on {host}"

@@ -118,8 +118,6 @@ def _configure(plan, layout, own, data_dir):
         own.files.run_dir.mkdir()
         configs.write_specs(layout, plan.scenario, plan.witness)
         config["guests"]["emulated_program"] = _write_launcher(layout)
-    else:
-        del config["control"]["power_probe"]  # a host is known to have been off by its new boot id
     configs.write_host(own.files, config)
 
 

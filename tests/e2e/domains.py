@@ -3,13 +3,11 @@
 import json
 import os
 import tomllib
-from base64 import b64decode
 
 import libvirt
 from gangway_lab import tables
-from harness import etcdctl, wait_for
-from peer import message_types
-from virt import Hosts, cluster, has_no_job
+from harness import wait_for
+from virt import Hosts, cluster, has_no_job, move_files
 
 NOVA = "<metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'/></metadata>"
 TPM = "<tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>"
@@ -74,7 +72,7 @@ class Fleet(Hosts):
         before = {host: starts(host) for host in hosts if host in self.uris}
         self.lab.command("undo", "kill")
         wait_for(lambda: all(starts(host) > count for host, count in before.items()))
-        self.wait_until_attended(before)
+        self.wait_until_live(before)
 
     def wait_until_live(self, hosts=None):
         """A host stays listed as live for a while after its rack has lost its leader."""
@@ -87,20 +85,6 @@ class Fleet(Hosts):
             }
 
         wait_for(lambda: live() >= set(self.uris if hosts is None else hosts))
-
-    def wait_until_attended(self, hosts):
-        """The store notes that a host ran without reporting, and takes that back a little after it
-        is live again. If the host lost power in between, its domains would wait for it."""
-
-        def is_noted(host):
-            reply = json.loads(etcdctl(self.lab, "get", f"/gangway/power/{host}", "-w", "json"))
-            parse = message_types()["PowerRecord"].FromString
-            records = [parse(b64decode(each.get("value", ""))) for each in reply.get("kvs", [])]
-            boot = self.lab.layout.host(host).boot_id.read_text().strip()
-            return any(each.unattended and each.boot_id == boot for each in records)
-
-        self.wait_until_live(hosts)
-        wait_for(lambda: not any(map(is_noted, hosts)))
 
     def tpm_certificate(self, host, name):
         """A part of the certificate in that domain's TPM, with the key that no other TPM has."""
@@ -117,9 +101,15 @@ class Fleet(Hosts):
             fifo.write(b"\n")
         wait_for(lambda: has_no_job(domain))
 
-    def cut_power(self, host, fault="power-loss"):
-        self.lab.command("strike", fault, host)
+    def cut_power(self, host, fault="power-loss", confirm=True):
+        self.lab.command("strike", fault, host, *([] if confirm else ["--no-confirm"]))
         self._connections.pop(host, None)
+
+    def wait_until_at_rest(self, name, copy):
+        """Returns the only host that has the domain, once no move is left to settle."""
+        wait_for(lambda: not move_files(self.lab) and list(self.copies(name).values()) == [copy])
+        (host,) = self.copies(name)
+        return host
 
     def drain(self, *arguments, status=0):
         return self.lab.gangway("drain", *arguments, "--max-pause", "60s", status=status).stdout

@@ -70,13 +70,19 @@ def wait_for(condition, seconds=120):
     return value
 
 
-def etcdctl(lab, *arguments, value=b""):
+def etcdctl_command(lab):
+    """It works in the namespace of any of the lab's hosts."""
     host, certs = lab.hosts()["control-1"], lab.layout.certificates
     port = json.loads(lab.layout.description.read_text())["ports"]["store"]
-    command = ["ip", "netns", "exec", host["netns"], "etcdctl", "--cacert", certs / "ca.pem"]
+    command = ["etcdctl", "--cacert", certs / "ca.pem"]
     command += ["--cert", certs / "control-1.pem", "--key", certs / "control-1.key"]
     command += ["--endpoints", f"https://{host['address']}:{port}"]
-    command += ["--dial-timeout", "120s", "--command-timeout", "120s", *arguments]
+    return [*map(str, command), "--dial-timeout", "120s", "--command-timeout", "120s"]
+
+
+def etcdctl(lab, *arguments, value=b""):
+    inside = ["ip", "netns", "exec", lab.hosts()["control-1"]["netns"]]
+    command = [*inside, *etcdctl_command(lab), *arguments]
     return subprocess.run(command, input=value, stdout=subprocess.PIPE, check=True).stdout
 
 
@@ -152,15 +158,12 @@ class Lab:
     def drain(self, *arguments):
         assert self.start_drain(*arguments).wait(300) == 0
 
-    def set_probe(self, script):
-        """A power probe that is written in place may be run while it is empty, and say "on"."""
-        draft = self.layout.power_probe.with_suffix(".new")
-        draft.write_text(script)
-        draft.chmod(0o755)
-        draft.rename(self.layout.power_probe)
-
     def vms(self):
         return {vm["name"]: vm for vm in json.loads(self.gangway("vm", "list", "--json").stdout)}
+
+    def events(self, subject):
+        listed = json.loads(self.gangway("events", "--json").stdout)
+        return [event for event in listed if event["subject"] == subject]
 
     def hosts(self):
         described = json.loads(self.layout.description.read_text())

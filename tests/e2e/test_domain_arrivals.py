@@ -45,6 +45,24 @@ def drain_held(lab, name, moment):
         breakpoints.release(name, moment, None)
 
 
+def handed_over(lab, name):
+    """Returns as drain_held(). The domain runs at its destination, whose daemon is dead. So the move
+    cannot commit until `undo kill`."""
+    with drain_held(lab, name, "resumed") as (drain, qemu, destination):
+        lab.command("strike", "kill", destination)
+    return drain, qemu, destination
+
+
+def assert_is_shut_off_and_starts(fleet, name):
+    """The source's paused copy knows nothing of what the domain wrote, so it must not run again."""
+    host = fleet.wait_until_at_rest(name, Copy("shut off", True, False))
+    assert boots(fleet.lab, name) == 1 and not qemu_processes(fleet.lab, name)
+    assert fleet.lab.log(name)[-1]["host"] != SOURCE
+    fleet.domain(host, name).create()
+    wait_for(lambda: boots(fleet.lab, name) == 2)
+    return host
+
+
 def boots(lab, name):
     return sum(line["event"] == "start" for line in lab.log(name))
 
@@ -110,24 +128,20 @@ def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(l
     assert longest > 3e6 or not was_arriving
 
 
-def test_a_domain_that_dies_as_it_resumes_is_rebooted(lab):
+def test_a_domain_that_dies_as_it_resumes_is_reported_and_can_be_started(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
     with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
         processes.kill([qemu])
     drain.wait(300)
-    wait_for(lambda: list(fleet.copies("web").values()) == [Copy("running", True, False)])
-    assert boots(lab, "web") == 2
-    events = json.loads(lab.gangway("events", "--json").stdout)
-    assert "rebooted" in [event["kind"] for event in events if event["subject"] == "web"]
+    host = assert_is_shut_off_and_starts(fleet, "web")
+    assert any("virsh start" in e["text"] and host in e["text"] for e in lab.events("web"))
 
 
 def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
-    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
-        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    drain, qemu, destination = handed_over(lab, "web")
 
     def job():
         with contextlib.suppress(libvirt.libvirtError):
@@ -175,5 +189,4 @@ def test_a_domain_that_others_ran_while_its_daemon_was_down_does_not_go_back(lab
     fleet.domain(destination, "web").destroy()
     lab.command("undo", "kill")
     drain.wait(300)
-    wait_for(lambda: list(fleet.copies("web").values()) == [Copy("running", True, False)])
-    assert boots(lab, "web") == 2  # the source's copy knows nothing of what it wrote
+    assert_is_shut_off_and_starts(fleet, "web")

@@ -1,9 +1,7 @@
-"""A domain boots only from its newest definition, and Gangway keeps whatever it replaces."""
+"""A domain's newest definition follows it, and Gangway keeps whatever it replaces."""
 
 import contextlib
 import json
-import os
-import random
 import shutil
 import tomllib
 from pathlib import Path
@@ -23,7 +21,7 @@ from test_wrong_store import (
     exchange_store,
     status,
 )
-from virt import Copy, has_no_job, incoming_qemus_held, qemu_processes
+from virt import Copy, has_no_job, incoming_qemus_held, move_files, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -57,44 +55,12 @@ def put_overlay(lab, domain, folder="."):
     return overlay.name
 
 
-def put_hidden_overlay(lab, domain):
-    """No other host takes it for the disk's, as if it were on this host's own storage."""
-    name = put_overlay(lab, domain, "apart")
-    os.utime(lab.layout.guests / "apart" / name, (1e9, 1e9))
-    return name
-
-
-@contextlib.contextmanager
-def unobserved_until_power_loss(lab, fleet, host):
-    """The host's daemon is down, and to all others the host seems to have lost power already."""
-    probe = lab.layout.power_probe.read_text()
-    lab.set_probe("#!/bin/sh\nexit 1\n")
-    lab.command("strike", "partition", host)
-    lab.command("strike", "kill", host)
-    yield
-    fleet.cut_power(host)
-    lab.set_probe(probe)
-
-
 def state_dir(lab, host):
     return lab.layout.host(host).libvirt / "lib/libvirt"
 
 
-def beside_note(lab, host, domain, extension):
-    return lab.layout.host(host).libvirt / f"etc/gangway/{domain.UUIDString()}.{extension}"
-
-
-def publish(lab, host, domain, change):
-    """Returns once the host has noted that the ledger has the change."""
-    stamp = beside_note(lab, host, domain, "stamp")
-    before = wait_for(lambda: stamp.exists() and stamp.read_text())
-    change()
-    wait_for(lambda: stamp.read_text() != before)
-
-
 def events(lab, kind, guest):
-    listed = json.loads(lab.gangway("events", "--json").stdout)
-    return [e for e in listed if (e["kind"], e["subject"]) == (kind, guest)]
+    return [event for event in lab.events(guest) if event["kind"] == kind]
 
 
 def variables_of(lab, host, name):
@@ -173,106 +139,7 @@ def test_a_hosts_old_definition_and_managed_save_are_set_aside(lab):
     assert image.name in wait_for(lambda: events(lab, "redefined", "saved"))[0]["text"]
     host = fleet.running()["transient"]
     assert fleet.copy(host, "transient") == Copy("running", False, False)
-
-    other = B2 if host == B else B
-    fleet.cut_power(host)
-    wait_for(lambda: fleet.running().get("transient") == other)
-    assert disk_of(fleet.domain(other, "transient")) == overlay
-    assert fleet.copy(other, "transient") == Copy("running", False, False)
-
-
-def test_a_domain_waits_for_its_host_unless_the_store_has_all_of_its_state(lab):
-    fleet = Fleet(lab, hosts=(2, 2))
-    (lab.layout.guests / "iso").mkdir()
-    (lab.layout.guests / "iso/tools.iso").write_bytes(bytes(1 << 20))
-    pool = f"<pool type='dir'><name>iso</name><target><path>{lab.layout.guests}/iso</path></target></pool>"
-    pools = {host: fleet.connection(host).storagePoolDefineXML(pool) for host in fleet.uris}
-    for each in pools.values():
-        each.create()
-    cd = """<disk type='volume' device='cdrom'><driver name='qemu' type='raw'/>
-        <source pool='iso' volume='tools.iso'/><target dev='hdc'/><readonly/></disk>"""
-    plain = fleet.start(A, "plain", devices=qcow2(lab, "plain"))
-    pooled = fleet.start(A, "pooled", devices=qcow2(lab, "pooled") + cd)
-    long = fleet.start(A, "long", devices=qcow2(lab, "long"))
-    start_with_uefi(lab, fleet, "uefi")
-    shared = UEFI.replace("/></os>", f">{lab.layout.guests}/shared_VARS.fd</nvram></os>")
-    fleet.connection(A).defineXML(xml("shared").replace("</os>", shared)).create()
-    waiting = ["pooled", "long", "uefi"]
-    fleet.wait_until_listed(dict.fromkeys(["plain", "shared", *waiting], A))
-
-    publish(lab, A, plain, lambda: put_overlay(lab, plain))
-    pools[A].destroy()
-    publish(lab, A, pooled, lambda: put_overlay(lab, pooled))
-    too_long = random.Random(1).randbytes(64 << 10).hex()  # for the store
-    long.setMetadata(
-        libvirt.VIR_DOMAIN_METADATA_DESCRIPTION,
-        too_long,
-        None,
-        None,
-        libvirt.VIR_DOMAIN_AFFECT_CONFIG,
-    )
-    put_overlay(lab, long)
-    wait_for(lambda: "could not publish" in lab.vms()["long"].get("last_error", ""))
-    pools[A].setAutostart(True)
-
-    fleet.cut_power(A)
-    host = wait_for(
-        lambda: fleet.running().get("plain") not in (A, None) and fleet.running()["plain"]
-    )
-    assert disk_of(fleet.domain(host, "plain")) == "plain-overlay.qcow2"
-    wait_for(lambda: fleet.running().get("shared") not in (A, None))
-    for name, why in zip(waiting, ("cannot tell", "could not publish", "firmware variables")):
-        wait_for(
-            lambda: (vm := lab.vms()[name])["state"] == "stopped"
-            and why in vm.get("last_error", "")
-        )
-    lab.command("undo", "power-loss")
-    wait_for(
-        lambda: all(fleet.copies(name) == {A: Copy("running", True, False)} for name in waiting)
-    )
-    for name in ("pooled", "long"):
-        assert disk_of(fleet.domain(A, name)) == f"{name}-overlay.qcow2"
-
-
-def test_a_returning_host_keeps_a_definition_that_the_store_never_had(lab):
-    fleet = Fleet(lab, hosts=(2, 2))
-    domain = fleet.start(A, "db", devices=qcow2(lab, "base"), autostart=True)
-    saved = fleet.start(A, "saved")
-    fleet.wait_until_listed({"db": A, "saved": A})
-    with unobserved_until_power_loss(lab, fleet, A):
-        saved.managedSave()
-        overlay = put_hidden_overlay(lab, domain)
-    wait_for(lambda: sum(host != A for host in fleet.running().values()) == 2)
-
-    lab.command("undo")
-    assert "may be newer" in wait_for(lambda: events(lab, "kept", "db"))[0]["text"]
-    assert fleet.copy(A, "db") == Copy("shut off", True, False)
-    assert disk_of(fleet.domain(A, "db"), INACTIVE) == overlay
-    text = wait_for(lambda: events(lab, "undefined", "saved"))[0]["text"]
-    (image,) = (state_dir(lab, A) / "qemu/save").iterdir()
-    assert image.name in text
-
-
-def test_what_was_stopped_or_saved_after_the_store_went_down_stays_so(lab):
-    fleet = Fleet(lab)
-    saved, stopped = fleet.start(A, "saved"), fleet.start(A, "stopped")
-    fleet.start(A, "running")
-    fleet.wait_until_listed(dict.fromkeys(["saved", "stopped", "running"], A))
-    for host in CONTROL:
-        lab.command("strike", "power-loss", host)
-    stopped.destroy()
-    wait_for(beside_note(lab, A, stopped, "stopped").exists)
-    lab.command("strike", "kill", A)
-    saved.managedSave()
-    lab.set_probe("#!/bin/sh\nexit 1\n")  # so no other host starts them
-    fleet.cut_power(A)
-
-    lab.command("undo")
-    wait_for(lambda: fleet.copies("running") == {A: Copy("running", True, False)})
-    wait_for(lambda: list(lab.vms()) == ["running"])
-    for name in ("saved", "stopped"):
-        assert fleet.copies(name) == {A: Copy("shut off", True, False)}
-    assert fleet.domain(A, "saved").hasManagedSaveImage()
+    assert disk_of(fleet.domain(host, "transient")) == overlay
 
 
 def test_an_edit_in_the_pause_follows_the_domain(lab):
@@ -309,7 +176,7 @@ def test_a_domain_that_came_back_from_a_handover_stays_defined_when_it_stops(lab
     wait_for(lambda: fleet.copies("db") == {A: Copy("running", True, True)})
 
     domain.destroy()
-    wait_for(lambda: not beside_note(lab, A, domain, "stamp").exists())
+    wait_for(lambda: not move_files(lab) and not fleet.running())
     assert fleet.copies("db") == {A: Copy("shut off", True, True)}
 
 
@@ -323,7 +190,7 @@ def test_an_accepted_backup_learns_from_libvirt_and_overwrites_nothing(lab):
         old = domains[name].XMLDesc(INACTIVE)
         return fleet.connection(A).defineXML(old.replace("</name>", "</name><title>new</title>", 1))
 
-    publish(lab, A, domains["edited"], lambda: edit("edited"))
+    edit("edited")
     for name in ("restarted", "gone"):
         domains[name].destroy()
     domains["gone"].undefine()
@@ -359,12 +226,12 @@ def test_a_renamed_host_ends_none_of_its_domains(lab):
     file.write_text(tables.dumps(config))
     lab.command("strike", "kill", A)
     lab.command("undo", "kill")
-    wait_for(lambda: "UNMANAGED" in lab.gangway("status").stdout)
+    wait_for(lambda: fleet.running() == {"db": name})
     assert qemu_processes(lab, "db") == before
     assert fleet.copy(A, "db") == Copy("running", True, False)
 
 
-def test_a_host_that_has_lost_its_notes_does_not_destroy_a_namesake(lab):
+def test_a_host_that_has_lost_its_data_does_not_destroy_a_namesake(lab):
     fleet = Fleet(lab)
     fleet.start(A, "dns")
     fleet.wait_until_listed({"dns": A})
@@ -374,8 +241,6 @@ def test_a_host_that_has_lost_its_notes_does_not_destroy_a_namesake(lab):
         lab.command("strike", "kill", host)
         for entry in Path(lab.hosts()[host]["data_dir"]).iterdir():
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-        shutil.rmtree(lab.layout.host(host).libvirt / "etc/gangway")
-        shutil.rmtree(lab.layout.host(host).libvirt / "lib/gangway-guard")  # the spare notes
     for name in CONTROL:
         lab.command("strike", "power-loss", name)
         shutil.rmtree(Path(lab.hosts()[name]["data_dir"], "store"))

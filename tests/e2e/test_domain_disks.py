@@ -196,19 +196,6 @@ def test_a_copy_that_is_overwritten_and_keeps_its_time_is_read_again(lab):
     assert fleet.running()["second"] == SOURCE
 
 
-def test_a_lost_domain_is_restarted_only_on_a_copy_of_its_base(lab):
-    fleet = fleet_with_local_images(lab, hosts=(2, 2))
-    for host in fleet.uris:
-        os.utime(image(local(lab, host) / "copy", "May"), (1e9, 1e9))
-        content, changed = ("May", 1e9) if host == SOURCE else ("June", 1.1e9)
-        os.utime(image(local(lab, host) / "other", content), (changed, changed))
-    bases = {name: ("-b", f"{IMAGES}/{name}", "-F", "raw") for name in ("copy", "other")}
-    start_all(fleet, {name: qcow2(lab, name, *base) for name, base in bases.items()})
-    fleet.cut_power(SOURCE)
-    wait_for(lambda: "another base image" in lab.vms()["other"]["last_error"])
-    wait_for(lambda: fleet.running() == {"copy": "r01-h02"})
-
-
 # Mounts a file system that never answers, until its input is closed.
 HANG = """
 import ctypes, os, sys

@@ -12,7 +12,7 @@ import pytest
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, patient_fleet
-from test_domain_definitions import events, publish, qcow2
+from test_domain_definitions import events, qcow2
 from virt import incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -120,6 +120,6 @@ def test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed(lab
         wait_for(is_held, 120)
         too_long = f"<description>{os.urandom(32 << 10).hex()}</description>"
         checkpoint = f"<domaincheckpoint>{too_long}</domaincheckpoint>"
-        publish(lab, SOURCE, domain, lambda: domain.checkpointCreateXML(checkpoint))
+        domain.checkpointCreateXML(checkpoint)
     assert drain.wait(300) == 3
     assert fleet.running()["db"] == SOURCE and domain.listAllCheckpoints()

@@ -9,7 +9,6 @@ from domains import Fleet, disk, xml
 from gangway_lab import processes
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, destroy_in_its_move, in_last_rounds, patient_fleet
-from test_domain_disks import image, qcow2
 from test_domain_images import drain_held, replace, writes_to
 from test_domain_owners import Guest as OwnedGuest
 from test_domain_owners import fleet_with_owners, restart_libvirtd
@@ -89,7 +88,7 @@ def test_a_source_that_loses_power_leaves_no_link(lab):
     with drain_held(lab, "web", "stopping"):
         assert list(images.glob(".gangway-*"))
         fleet.cut_power(SOURCE)
-    wait_for(lambda: fleet.running().get("web", SOURCE) != SOURCE, 120)
+    lab.command("undo")
     wait_for(lambda: not list(images.glob(".gangway-*")), 120)
 
 
@@ -103,19 +102,3 @@ def test_a_start_by_hand_removes_the_link_that_a_lost_source_has_left(lab):
     domain.create()
     fleet.wait_until_listed({"web": SOURCE})
     assert path.exists() and not link.exists()
-
-
-def test_a_domain_is_restarted_though_its_shared_base_image_has_been_written_to(lab):
-    """As by a `virsh blockcommit` that the loss of power cuts short. The overlay is written last:
-    otherwise the files are those of a commit that has pivoted, and the restart must wait."""
-    fleet = Fleet(lab)
-    base = image(lab.layout.guests / "base.img", "May")
-    fleet.start(SOURCE, "web", devices=qcow2(lab, "web", "-b", base, "-F", "raw"), autostart=True)
-    fleet.wait_until_listed({"web": SOURCE})
-    with open(base, "r+") as file:
-        file.write("June")
-    os.truncate(base, base.stat().st_size + 4096)
-    later = base.stat().st_mtime + 0.01
-    os.utime(lab.layout.guests / "web.qcow2", (later, later))
-    fleet.cut_power(SOURCE)
-    wait_for(lambda: fleet.running().get("web", SOURCE) != SOURCE, 120)

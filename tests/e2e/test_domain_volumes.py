@@ -36,11 +36,10 @@ def start_with_snapshots(lab, fleet, pools):
             libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_DISK_ONLY
             | libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_NO_METADATA,
         )
-    wait_for(lambda: pools.keys() <= fleet.running().keys())  # one that is "found" takes no label
+    wait_for(lambda: pools.keys() <= fleet.running().keys())
     for name in pools:  # a label is published together with the disks as they are now
         lab.gangway("vm", "label", name, "--group", name)
     wait_for(lambda: all(lab.vms()[name]["group"] == name for name in pools))
-    wait_for(lambda: not list(lab.layout.guests.rglob(".gangway-changed-*")))
 
 
 def test_a_backing_volume_moves_unless_its_destination_forbids_it(lab):
@@ -55,14 +54,3 @@ def test_a_backing_volume_moves_unless_its_destination_forbids_it(lab):
     assert refusal["guest"] == "secret"
     assert f"does not let it read {lab.folder}/forbidden/secret" in refusal["reason"]
     assert [name for name, host in fleet.running().items() if host == SOURCE] == ["secret"]
-
-
-def test_a_lost_domain_is_restarted_only_on_its_own_backing_volume(lab):
-    fleet, shared = Fleet(lab, (2, 2)), lab.layout.guests
-    for host in fleet.uris:
-        add_pool(fleet, host, "shared", shared / "pool", "db")
-        add_pool(fleet, host, "own", shared / f"pool-{host}", "other")
-    start_with_snapshots(lab, fleet, {"db": "shared", "other": "own"})
-    fleet.cut_power(SOURCE)
-    wait_for(lambda: "has other storage" in lab.vms()["other"]["last_error"])
-    wait_for(lambda: fleet.running() == {"db": "r01-h02"})

@@ -17,7 +17,16 @@ from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, scenario, vms, wait_for
 from test_commands import ask
-from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
+from test_domain_arrivals import (
+    SOURCE,
+    assert_is_shut_off_and_starts,
+    boots,
+    drain_held,
+    handed_over,
+    keep_writers_out,
+    moves,
+    start,
+)
 from virt import Copy, Hosts, has_loaded, has_no_job, holders, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -94,9 +103,7 @@ def kill_daemon_after_finish(lab, fleet, name, in_pause=lambda destination: None
 def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
-    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
-        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    drain, qemu, destination = handed_over(lab, "web")
     before = resumes_on(lab, "web", SOURCE)
     lab.command("strike", "kill", SOURCE)
     fleet.end_holder(SOURCE, "web")
@@ -132,9 +139,7 @@ def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
 def test_a_command_that_waits_for_the_spare_copy_fails_though_the_daemon_restarts(lab, job):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
-    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
-        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    drain, qemu, destination = handed_over(lab, "web")
     if job == "the keeper's":
         first = wait_for(lambda: holders(lab))
         lab.command("strike", "kill-libvirtd", SOURCE)
@@ -166,9 +171,7 @@ def test_a_spare_copy_that_ends_while_no_daemon_knows_it_leaves_no_job(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
     (spare,) = qemu_processes(lab, "web")
-    with drain_held(lab, "web", "resumed") as (drain, _, destination):
-        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    drain, _, destination = handed_over(lab, "web")
     lab.command("strike", "kill", SOURCE)
     processes.kill([spare])
     empty_run_dir(lab, SOURCE)
@@ -219,11 +222,10 @@ def test_a_domain_that_others_ran_does_not_go_back_though_libvirtd_missed_its_en
     assert not has_gone_back()
     lab.command("undo", "kill-libvirtd")
     drain.wait(300)
-    wait_for(lambda: list(fleet.copies("web").values()) == [RUNNING])
-    assert boots(lab, "web") == 2
+    assert_is_shut_off_and_starts(fleet, "web")
 
 
-def test_an_edit_of_a_domain_whose_definition_has_yet_to_follow_it_stands(lab):
+def test_an_edit_of_a_domain_that_has_just_arrived_stands(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web", autostart=True)
     drain, _, destination = kill_daemon_after_finish(lab, fleet, "web")

@@ -1,11 +1,8 @@
 """A host that has been taken over lays claim to what is another's. See docs/security.md."""
 
-import contextlib
 import hmac
 import os
 import re
-import socket
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -13,9 +10,9 @@ from domains import TPM, Fleet, disk, xml
 from gangway_lab import linux
 from harness import needs_root, wait_for
 from peer import Peer, message_types
-from test_hostile_domains import HOSTILE, VICTIM, forge_saved_definition
+from test_hostile_domains import HOSTILE, VICTIM, forge_saved_definitions, reason_for_abort
 from test_isolated_tenant import leader_without
-from virt import Copy
+from virt import Copy, move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -58,16 +55,12 @@ def take_for_nfs(lab, host, folder):
     cover(lab, host, f"/proc/{pid}/mountinfo", mounts)
 
 
-def note_on(lab, name):
-    return lab.vms()[name]["last_error"]
-
-
 def test_a_domain_gets_no_file_on_shared_storage_that_its_own_host_lacks(lab):
     fleet = Fleet(lab, hosts=(2, 2))
     fleet.configure([SPARE], "guests", libvirt_uri="")
     nfs = lab.folder / "nfs"
     nfs.mkdir()
-    for name in "own", "lost", "others":
+    for name in "own", "others":
         (nfs / name).write_text("precious" * 64)
     for host in HONEST, VICTIM:
         take_for_nfs(lab, host, nfs)
@@ -90,15 +83,11 @@ def test_a_domain_gets_no_file_on_shared_storage_that_its_own_host_lacks(lab):
     lab.gangway("drains", "watch")
 
     uuid = fleet.start(HOSTILE, "planted").UUIDString()
-    fleet.start(HONEST, "lost", devices=disk(nfs / "lost"))
-    fleet.wait_until_listed({"own": VICTIM, "planted": HOSTILE, "lost": HONEST})
-    truncating = serial.replace("'on'", "'off'")
-    forge_saved_definition(lab, "planted", xml("planted", f"<uuid>{uuid}</uuid>", truncating))
-    for host in HOSTILE, HONEST:
-        fleet.cut_power(host)
-    is_refused = lambda: "unless its own host can" in note_on(lab, "planted")
-    wait_for(lambda: is_refused() or fleet.running().get("planted") == VICTIM)
-    wait_for(lambda: fleet.running().get("lost") == VICTIM)
+    truncating = xml("planted", f"<uuid>{uuid}</uuid>", serial.replace("'on'", "'off'"))
+    forge_saved_definitions(lab, fleet, {"planted": truncating})
+    fleet.wait_until_listed({"own": VICTIM, "planted": HOSTILE})
+    lab.start_drain("r01")
+    assert "unless its own host can" in reason_for_abort(fleet, "planted")
     assert (nfs / "others").read_text() == "precious" * 64
 
 
@@ -123,11 +112,9 @@ def test_an_honest_domain_keeps_its_files_on_shared_storage(lab):
     # The host that it has left is retired, as docs/security.md says.
     host = fleet.running()["writer"]
     (nfs / ".gangway" / HONEST).unlink()
-    ledger = peer_in(lab, host, "control-1")
-    records = lambda: ledger.call("ListAssignments", "HostAssignments")[0].guests
-    wait_for(lambda: any((r.definition.name, r.defined_by) == ("writer", host) for r in records()))
-    fleet.cut_power(host)
-    wait_for(lambda: fleet.running().get("writer") in {VICTIM, SPARE} - {host})
+    lab.gangway("uncordon", "r01")
+    fleet.drain(host)
+    assert fleet.running()["writer"] != host
 
 
 def test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names(lab):
@@ -164,78 +151,16 @@ def test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names(
     assert fleet.copy(VICTIM, "honest") == Copy("running", True, True)
 
     fleet.start(HOSTILE, "planted", f"<uuid>{uuids['planted']}</uuid>")
+    forge_saved_definitions(lab, fleet, {"planted": heir("planted")})
     wait_for(lambda: fleet.running().get("planted") == HOSTILE)
-    forge_saved_definition(lab, "planted", heir("planted"))
-    fleet.cut_power(HOSTILE)
-    wait_for(lambda: fleet.running().get("planted") == VICTIM)
+    fleet.drain("r01")
+    wait_for(lambda: not move_files(lab))
+    fleet.domain(VICTIM, "planted").destroy()
+    fleet.domain(VICTIM, "planted").create()
     found["planted"] = has_inherited("planted")
     assert found == dict.fromkeys(found, False)
     assert len(list(own.glob("gangway/left/*/precious"))) == 2
     assert len(list(own.glob("gangway/left/*_VARS.fd"))) == 2
-
-
-class HostileMember:
-    """Takes the place of a host's daemon. It says that it runs whatever it is asked about."""
-
-    def __init__(self, lab, name):
-        self.name, self.questions, self.known, self.is_own_word = name, [], [], False
-        own = peer_in(lab, name, "control-1").call("CheckIn", "Registration")[0].host
-        self._key = own.answer_key
-        self.peer = peer_in(lab, name, leader_without(lab, name))
-        self.peer.call("Join", address=own.address)
-        threading.Thread(target=self._serve, daemon=True).start()
-
-    def _serve(self):
-        with contextlib.suppress(OSError):
-            while True:
-                envelope, _ = self.peer.listen()
-                if not envelope.method or not envelope.call:
-                    continue
-                body = b""
-                if envelope.method == "AskLibvirtOnHost":
-                    body = self._answer(self.peer.heard[envelope.method].question)
-                self.peer.send("", body, call=envelope.call)
-
-    def _answer(self, question):
-        types, mac = message_types(), lambda key, text: hmac.digest(key, text, "sha256")
-        self.questions.append(question.SerializeToString())
-        answer = types["LibvirtAnswer"](lacks=dict.fromkeys(range(len(question.needs)), "is busy"))
-        if not self.is_own_word or not question.uuids:
-            return answer.SerializeToString()  # all that a leader could make up for this host
-        uuids = {mac(each.encode(), b"alias")[:16].hex(): each for each in self.known}
-        for index, alias in enumerate(question.uuids):
-            answer.running.append(index)
-            known = uuids.get(alias, alias).encode()
-            answer.running_proofs.append(mac(known, b"is on " + self.name.encode())[:16])
-        asked = types["AskLibvirt"](nonce=question.nonce, uuids=question.uuids)
-        key = mac(self._key, asked.SerializeToString())
-        answer.signature = mac(key, answer.SerializeToString())[:16]
-        return answer.SerializeToString()
-
-
-def test_a_host_can_neither_learn_of_a_lost_domain_nor_answer_for_another(lab):
-    fleet = Fleet(lab)
-    uuids = {name: fleet.start(HOSTILE, name).UUIDString() for name in ("web", "known")}
-    fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE))
-    liar = HostileMember(lab, SPARE)
-    liar.known.append(uuids["known"])  # as a host that has once run it
-    fleet.cut_power(HOSTILE)
-
-    # An answer that the host has not signed is silence.
-    wait_for(lambda: len(liar.questions) > 5 or fleet.copy(VICTIM, "web"))
-    assert not fleet.copy(VICTIM, "web")
-    wait_for(lambda: f"libvirt on {SPARE} to say" in note_on(lab, "web"))
-
-    liar.is_own_word = True
-    wait_for(lambda: fleet.running().get("web") == VICTIM)
-    assert not any(uuids["web"].encode() in question for question in liar.questions)
-
-    # The administrator is told who holds the other up, and overrides that once it is cut off.
-    wait_for(lambda: f"{SPARE} to take it up" in note_on(lab, "known"))
-    liar.peer.socket.shutdown(socket.SHUT_RDWR)
-    wait_for(lambda: "gangway vm reboot known" in note_on(lab, "known"))
-    lab.gangway("vm", "reboot", "known")
-    wait_for(lambda: fleet.running().get("known") == VICTIM)
 
 
 def test_a_host_cannot_ask_which_files_another_has(lab):

@@ -4,10 +4,10 @@ import contextlib
 import json
 import os
 import re
+import shlex
 import socket
 import struct
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -15,8 +15,8 @@ import gangway_lab.linux
 import libvirt
 import pytest
 from domains import Fleet, disk, xml
-from harness import needs_root, wait_for
-from peer import Peer, message_types
+from harness import etcdctl_command, needs_root, wait_for
+from peer import message_types
 from test_domain_hooks import gate_in
 from virt import Copy
 
@@ -102,28 +102,19 @@ class LyingLibvirt:
             sink.shutdown(socket.SHUT_RDWR)
 
 
-def forge_saved_definition(lab, name, forged, domain_name=None):
-    """Replaces the XML in the store, and says that the domain needs nothing."""
+def forge_saved_definitions(lab, fleet, forged):
+    """Each later move of those domains has that XML in the store, as if its source had sent it."""
+    for name, text in forged.items():
+        saved = {"xml": text.encode(), "xml_bytes": len(text), "persistent": True}
+        message = message_types()["SavedDomain"](author=HOSTILE, **saved)
+        (lab.folder / f"forged-{name}").write_bytes(message.SerializeToString())
+    file, key = f"{lab.folder}/forged-$GANGWAY_GUEST", "/gangway/~/domains/$GANGWAY_GUEST"
+    put = f"[ ! -e {file} ] || {shlex.join(etcdctl_command(lab))} put {key} <{file}"
+    fleet.configure([HOSTILE], "hooks", before_move=["sh", "-c", put])
 
-    def connect():
-        with open(f"/run/netns/{lab.hosts()[HOSTILE]['netns']}") as network:
-            gangway_lab.linux.enter_network(network.fileno())
-        return Peer(lab, HOSTILE, "control-1")
 
-    with ThreadPoolExecutor(1) as thread:
-        ledger = thread.submit(connect).result()
-    records = ledger.call("ListAssignments", "HostAssignments")[0].guests
-    [record] = [each for each in records if each.definition.name == name]
-    record.definition.libvirt.name = domain_name or name
-    saved = {"xml": forged.encode(), "xml_bytes": len(forged), "persistent": name != "label"}
-    take_up = {
-        "definition": record.definition,
-        "saved": message_types()["SavedDomain"](**saved).SerializeToString(),
-        "boot_id": record.boot_id,
-        "previous_instance": record.instance,
-        "previous_digest": record.definition.libvirt.digest,
-    }
-    ledger.call("ChangeGuest", "GuestReply", guest=name, take_up=take_up)
+def reason_for_abort(fleet, name):
+    return wait_for(lambda: re.search(f"aborted.*guest={name} ", fleet.log(HOSTILE)))[0]
 
 
 @contextlib.contextmanager
@@ -162,48 +153,43 @@ def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
 
 
 @pytest.mark.long
-def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
+def test_a_host_forges_the_definitions_of_its_moves(lab, fleet):
     cases = attacks(lab.layout.guests)
     neighbour = fleet.start(VICTIM, "neighbour")
-    before = neighbour.ID(), neighbour.XMLDesc(2)
+    before, its_uuid = (
+        neighbour.ID(),
+        neighbour.XMLDesc(2),
+    ), f"<uuid>{neighbour.UUIDString()}</uuid>"
     uuids = {name: fleet.start(HOSTILE, name).UUIDString() for name in [*cases, "uuid", "name"]}
-    uuids["twin"] = fleet.start(
-        HOSTILE, "twin", f"<uuid>{neighbour.UUIDString()}</uuid>"
-    ).UUIDString()
-    fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE) | {"neighbour": VICTIM})
+    fleet.start(HOSTILE, "twin", its_uuid)
     forged = {
         name: (xml(name, f"<uuid>{uuids[name]}</uuid>{more}", devices), refused)
         for name, (more, devices, refused) in cases.items()
     }
-    forged["uuid"] = xml("neighbour", f"<uuid>{neighbour.UUIDString()}</uuid>"), "another domain"
-    forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "already exists"
-    for name, (text, _) in forged.items():
-        forge_saved_definition(lab, name, text)
-    forge_saved_definition(lab, "twin", forged["uuid"][0], "neighbour")  # its record lies too
+    forged["uuid"] = xml("neighbour", its_uuid), "another domain"
+    forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "another domain"
+    forge_saved_definitions(lab, fleet, {name: text for name, (text, _) in forged.items()})
+    fleet.wait_until_listed(dict.fromkeys([*uuids, "twin"], HOSTILE) | {"neighbour": VICTIM})
 
-    lab.gangway("cordon", HOSTILE)
-    fleet.cut_power(HOSTILE)
-    is_refused = lambda name: "could not start it" in lab.vms()[name]["last_error"]
+    drain = lab.start_drain("r01")
     for name, (_, refused) in forged.items():
-        wait_for(lambda: is_refused(name) or fleet.copy(VICTIM, name))
-        assert refused in lab.vms()[name]["last_error"]
-    wait_for(lambda: "since it runs there" in lab.vms()["twin"]["last_error"])
-    lab.gangway("vm", "delete", "twin")
-    wait_for(lambda: "twin" not in lab.vms())
-    assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["neighbour"]
+        assert refused in reason_for_abort(fleet, name)
+    assert drain.wait(300) == 3
+    defined = lambda: [each.name() for each in fleet.connection(VICTIM).listAllDomains()]
+    wait_for(lambda: defined() == ["neighbour"])
     assert (neighbour.ID(), neighbour.XMLDesc(2)) == before
+    assert fleet.copies("twin") == {HOSTILE: RUNNING}
 
 
-def test_a_forged_definition_that_follows_an_honest_move_is_never_defined(lab, fleet):
+def test_a_forged_definition_in_an_honest_move_is_never_defined(lab, fleet):
     uuid = fleet.start(HOSTILE, "web", autostart=True).UUIDString()
-    fleet.wait_until_listed({"web": HOSTILE})
     _, devices, refused = attacks(lab.layout.guests)["emulator"]
-    forge_saved_definition(lab, "web", xml("web", f"<uuid>{uuid}</uuid>", devices))
+    forge_saved_definitions(lab, fleet, {"web": xml("web", f"<uuid>{uuid}</uuid>", devices)})
+    fleet.wait_until_listed({"web": HOSTILE})
     lab.start_drain("r01")
-    wait_for(lambda: refused in fleet.log(VICTIM))
-    assert fleet.copy(VICTIM, "web") == Copy("running", False, False)
-    fleet.domain(VICTIM, "web").destroy()
-    fleet.wait_until_listed({})
+    assert refused in reason_for_abort(fleet, "web")
+    assert not (lab.layout.host(VICTIM).libvirt / "etc/qemu/web.xml").exists()
+    wait_for(lambda: fleet.copies("web") == {HOSTILE: Copy("running", True, True)})
 
 
 @pytest.mark.long
@@ -259,37 +245,6 @@ def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, flee
 
 
 @pytest.mark.long
-def test_a_restart_follows_an_image_only_to_files_that_are_allowed(lab, fleet):
-    shared, enter = lab.layout.guests, lab.layout.host(HOSTILE).enter
-
-    def create(path, *options):
-        gangway_lab.linux.tool(enter, "qemu-img", "create", "-f", "qcow2", *options, path, "512")
-
-    create(shared / "base")
-    create(shared / "honest", "-b", shared / "base", "-F", "qcow2")
-    gangway_lab.linux.tool(enter, "mkdir", "-p", Path(PRECIOUS).parent)
-    create(shared / "data", "-o", f"data_file={PRECIOUS},data_file_raw=on")
-    gangway_lab.linux.tool(enter, "cp", PRECIOUS, PRECIOUS + "2")
-    precious = lab.layout.host(VICTIM).libvirt / PRECIOUS.removeprefix("/var/")
-    precious.with_suffix(".img2").write_bytes(bytes(512))
-    create(shared / "backing", "-b", PRECIOUS + "2", "-F", "raw")
-    names = ["honest", "data", "backing"]
-    for name in names:
-        fleet.start(HOSTILE, name, devices=disk(shared / name).replace("'raw'", "'qcow2'"))
-    fleet.wait_until_listed(dict.fromkeys(names, HOSTILE))
-    for name in names[1:]:  # so that the records name no such file
-        forge_saved_definition(lab, name, fleet.domain(HOSTILE, name).XMLDesc(2))
-
-    fleet.cut_power(HOSTILE)
-    for name, refused in ("data", f"write {PRECIOUS} "), ("backing", f"read {PRECIOUS}2 "):
-        wait_for(
-            lambda: refused in lab.vms()[name]["last_error"] or fleet.running().get(name) == VICTIM
-        )
-        assert refused in lab.vms()[name]["last_error"]
-    wait_for(lambda: fleet.running() == {"honest": VICTIM})
-
-
-@pytest.mark.long
 def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variables(lab):
     fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
     fleet.configure(["r02-h02"], "guests", libvirt_uri="")
@@ -333,32 +288,7 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
         assert outcome(name) and "renamed" in outcome(name)[1]
 
     lab.gangway("drains", "watch", status=3)
-    forge_saved_definition(lab, "reader", fleet.domain(HOSTILE, "reader").XMLDesc(2))
-    os.utime(files[0], (1e9, 1e9))  # a base that is newer than its overlay is refused for that
-    fleet.cut_power(HOSTILE)
-    is_refused = lambda: "could not start it" in lab.vms()["reader"]["last_error"]
-    wait_for(lambda: is_refused() or fleet.running().get("reader") == VICTIM)
-    assert "this host's domain renamed" in lab.vms()["reader"]["last_error"]
+    files[1].write_bytes(files[0].read_bytes())
     fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), PRECIOUS])  # a template
+    fleet.drain("r01", status=3)
     wait_for(lambda: fleet.running().get("reader") == VICTIM)
-
-
-@pytest.mark.long
-def test_only_a_domain_that_is_larger_than_its_record_is_refused_and_it_is_not_left_defined(lab):
-    fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
-    fleet.configure(["r02-h02"], "guests", libvirt_uri="")
-    larger = lambda text: text.replace(">32<", ">2048<")  # than a host's room. It touches none
-    uuid = fleet.start(HOSTILE, "liar").UUIDString()
-    fleet.connection(HOSTILE).defineXML(larger(xml("honest"))).create()
-    fleet.wait_until_listed({"liar": HOSTILE, "honest": HOSTILE})
-    forge_saved_definition(lab, "liar", larger(xml("liar", f"<uuid>{uuid}</uuid>")))
-
-    fleet.cut_power(HOSTILE)
-    wait_for(lambda: "more than its record says" in lab.vms()["liar"]["last_error"])
-    lab.gangway("cordon", VICTIM)  # so that it is not tried there again
-    wait_for(lambda: not fleet.connection(VICTIM).listAllDomains())
-
-    lab.command("undo", "power-loss")
-    is_refused = lambda: "could not start it" in lab.vms()["honest"]["last_error"]
-    wait_for(lambda: is_refused() or fleet.running().get("honest") == HOSTILE)
-    assert fleet.running().get("honest") == HOSTILE

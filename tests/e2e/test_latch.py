@@ -17,7 +17,15 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
+from test_domain_arrivals import (
+    SOURCE,
+    boots,
+    drain_held,
+    handed_over,
+    keep_writers_out,
+    moves,
+    start,
+)
 from test_held_copies import (
     RUNNING,
     kill_daemon_after_finish,
@@ -143,9 +151,7 @@ def test_a_copy_whose_record_is_lost_is_left_to_the_administrator(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")
     await_marks(lab)
-    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
-        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    drain, qemu, destination = handed_over(lab, "web")
     wait_for(lambda: "moved to" in fleet.log(SOURCE))
     drain.kill()
     # The real store must not hear that r02 is off, and the new one must not hear of the domain.

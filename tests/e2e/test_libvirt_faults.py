@@ -6,21 +6,36 @@
 import contextlib
 import itertools
 import os
+import re
 import signal
 import time
 
+import libvirt
 import pytest
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
+from gangway_lab.events import Events
 from gangway_lab.layout import read_lines
 from harness import needs_root, wait_for
-from virt import Observer, cluster, has_loaded, incoming_qemus_held, linux, qemu_processes
+from virt import (
+    FENCED,
+    Observer,
+    cluster,
+    has_loaded,
+    incoming_qemus_held,
+    linux,
+    move_files,
+    qemu_processes,
+    starts_on,
+)
 
 pytestmark = needs_root
 
 GUEST, SOURCE = "linux-0001", "r01-h01"
 # In their order. From "decided" on, the destination has been told to run the guest.
-PHASES = "preparing copying quiet paused loading deciding decided resumed syncing".split()
+PHASES = (
+    "preparing copying quiet paused loading deciding decided resumed committing settling".split()
+)
 # How many seconds each lasts. Those that silence a host outlast the timeout for its failure.
 FAULTS = {"kill": 2, "kill-libvirtd": 2, "kill-qemu": 0, "partition": 8, "power-loss": 8}
 ENDS = ("source", "destination")
@@ -33,7 +48,18 @@ SAMPLE = [
     pytest.param("deciding", "partition", "source", "no-disk", marks=pytest.mark.long),
     pytest.param("resumed", "power-loss", "source", "no-disk", marks=pytest.mark.long),
 ]
-ALL = list(itertools.product(PHASES, FAULTS, ENDS, DISKS))
+ALL = [
+    case
+    for case in itertools.product(PHASES, FAULTS, ENDS, DISKS)
+    if case[:3] != ("settling", "kill-qemu", "source")  # it has none by then
+]
+
+
+def cases(sample, everything):
+    """For a test that `make test` does not run."""
+    if "GANGWAY_ALL" in os.environ:
+        return list(everything)
+    return [pytest.param(*case, marks=pytest.mark.long) for case in sample]
 
 
 class Move:
@@ -125,21 +151,45 @@ class Move:
         return self._at_gate("resumed")
 
     @contextlib.contextmanager
-    def syncing(self):
+    def committing(self):
         """The guest runs at the destination, and the source still has its paused copy."""
-        with self.paused():
-            self._lab.command("strike", "slow-disk", "r02")
+        with self.resumed():
+            self._lab.command("strike", "pause", "store-quorum")
         try:
-            wait_for(lambda: self._lab.log(GUEST)[-1].get("loaded"))
             time.sleep(0.2)
+            yield
+        finally:
+            self._lab.command("undo", "pause")
+
+    @contextlib.contextmanager
+    def settling(self):
+        """The source's copy has ended, and each step of either host takes a second."""
+        with self.resumed():
+            source, _ = self.qemu("source")
+            for rack in ("r01", "r02"):
+                self._lab.command("strike", "slow-disk", rack)
+        try:
+            wait_for(lambda: not processes.is_alive(source))
             yield
         finally:
             self._lab.command("undo", "slow-disk")
 
 
+def up(lab, disk, **options):
+    guest = linux("memory", own_disk=disk == "own-disk", autostart=True)
+    document = cluster(guest, cap="80Mbps", **options)
+    document["libvirt"]["system_disk"] = True
+    lab.up(document)
+
+
+def start_by_hand(lab, observer, host):
+    Events(lab.layout.events).add("virsh-start", guest=GUEST, host=host)
+    observer.hosts.domain(host, GUEST).create()
+
+
 @pytest.mark.parametrize("phase, fault, end, disk", ALL if "GANGWAY_ALL" in os.environ else SAMPLE)
 def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
-    lab.up(cluster(linux("memory", own_disk=disk == "own-disk", autostart=True), cap="80Mbps"))
+    up(lab, disk)
     # A guest whose own QEMU is killed is gone, as it would be without a move. It can be started.
     handed_over = PHASES.index(phase) >= PHASES.index("decided")
     struck_itself = (end == "destination") == handed_over
@@ -147,30 +197,108 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
     may_reboot = fault in ("kill-qemu", "power-loss") and struck_itself
     # Once the decision is on its way, nobody can tell whether a host that is off had run the guest.
     may_reboot |= (phase, fault, end) == ("deciding", "power-loss", "destination")
+    # Once that host is confirmed off, the source keeps the domain, shut off.
+    may_stop |= may_reboot and end == "destination"
 
     with Observer(lab, GUEST) as observer:
         move = Move(lab, observer)
         with getattr(move, phase)():
-            pid, host = move.qemu(end)
+            pid, struck = (
+                (None, SOURCE) if (phase, end) == ("settling", "source") else move.qemu(end)
+            )
             if fault == "kill-qemu":
                 processes.kill([pid])
             else:
-                lab.command("strike", fault, host)
+                lab.command("strike", fault, struck)
         if fault != "kill-qemu":
             time.sleep(FAULTS[fault])
             lab.command("undo", fault)
         status = move.drain.wait(300)
         states = ("running", "shut off") if may_stop else ("running",)
         host, state = observer.wait_until_in_one_place(autostart=True, states=states)
-        if state == "running":
-            observer.wait_for_work()
+        if (fault, host) == ("power-loss", struck):  # libvirt would have started it there
+            host, state = observer.wait_until_in_one_place(autostart=True)
+        boots = observer.boots()
+        if state == "shut off":
+            start_by_hand(lab, observer, host)
+        observer.wait_for_work()
 
     observer.assert_never_ran_twice()
     observer.assert_never_changed()
-    assert observer.boots() <= 1 + may_reboot
+    assert boots <= 1 + (may_reboot and (fault, host) == ("power-loss", struck))
     assert status == 0 or (status == 3 and may_reboot)
     assert status != 0 or state != "running" or host != SOURCE
     if fault != "kill-qemu" or not (may_stop or end == "source"):
         lab.audit()
         proof = read_lines(lab.layout.guest_side_log(GUEST))[-1]
         assert proof["connection_kept"] or may_reboot
+
+
+@pytest.mark.parametrize(
+    "phase, disk", cases([("committing", "no-disk")], itertools.product(PHASES, DISKS))
+)
+def test_a_domain_runs_in_one_place_after_a_blackout(lab, phase, disk):
+    up(lab, disk)
+    with Observer(lab, GUEST) as observer:
+        move = Move(lab, observer)
+        with getattr(move, phase)():
+            lab.command("strike", "power-loss", "everything")
+        lab.command("undo", "power-loss")
+        status = move.drain.wait(300)
+        host, _ = observer.wait_until_in_one_place(autostart=True)
+        observer.wait_for_work()
+
+    observer.assert_never_ran_twice()
+    observer.assert_never_changed()
+    assert observer.boots() == 2
+    assert status == 3 or (status == 0 and host != SOURCE)
+    lab.audit()
+
+
+@pytest.mark.parametrize(
+    "phase, end",
+    cases(
+        [("copying", "source"), ("resumed", "destination")], itertools.product(PHASES[:-1], ENDS)
+    ),
+)
+def test_a_domain_can_be_started_without_a_lost_host_which_is_fenced_if_it_returns(lab, phase, end):
+    """It has no disk, whose lock would hide a second copy."""
+    up(lab, "no-disk", hosts=(1, 3))
+
+    def advice():
+        texts = (event["text"] for event in lab.events(GUEST))
+        return re.search(rf"gangway (vm settle {GUEST} --on [\w-]+)", " ".join(texts))
+
+    with Observer(lab, GUEST) as observer:
+        move = Move(lab, observer)
+        with getattr(move, phase)():
+            _, lost = move.qemu(end)
+            lab.command("strike", "power-loss", lost)
+        status = move.drain.wait(300)
+        wait_for(lambda: move_files(lab) <= {lost})
+        if set(observer.hosts.copies(GUEST)) == {lost}:
+            assert status == 3
+            lab.gangway(*wait_for(advice)[1].split())
+        host, state = observer.wait_until_in_one_place(True, ("running", "shut off"), off=[lost])
+        assert observer.boots() == 1
+        if state == "shut off":
+            handed_over = PHASES.index(phase) >= PHASES.index("decided")
+            assert phase == "deciding" or (end == "destination") == handed_over
+            start_by_hand(lab, observer, host)
+        observer.wait_for_work()
+
+        # It returns without its daemon, so nothing but its move file can stop libvirt.
+        starts = starts_on(lab, lost, GUEST)
+        lab.command("strike", "kill", lost)
+        lab.command("undo", "power-loss")
+        observer.hosts.wait_for_libvirtd(lost)
+        if observer.hosts.copy(lost, GUEST):
+            with pytest.raises(libvirt.libvirtError, match=FENCED):
+                observer.hosts.domain(lost, GUEST).create()
+        lab.command("undo", "kill")
+        assert observer.wait_until_in_one_place(autostart=True)[0] == host
+        assert starts_on(lab, lost, GUEST) == starts
+
+    observer.assert_never_ran_twice()
+    observer.assert_never_changed()
+    lab.audit()

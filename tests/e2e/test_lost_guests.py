@@ -3,16 +3,10 @@
 import json
 import subprocess
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from domains import Fleet
-from gangway_lab import linux, processes, tables
+from gangway_lab import processes, tables
 from harness import BIN, needs_root, scenario, vms, wait_for
-from peer import Peer
-from test_domain_definitions import unobserved_until_power_loss
-from test_domain_restarts import AUTOSTARTED
-from test_restart_gate import kinds_of_event, note_on, without_probe
 from test_wrong_store import await_marks, disputing, exchange_store
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -31,14 +25,8 @@ def hosts_of(lab):
     return json.loads(lab.gangway("host", "list", "--json").stdout)
 
 
-def connect_as(lab, host, via=None):
-    def connect():
-        with open(f"/run/netns/{lab.hosts()[via or host]['netns']}") as network:
-            linux.enter_network(network.fileno())
-        return Peer(lab, host, "control-1")
-
-    with ThreadPoolExecutor(1) as thread:
-        return thread.submit(connect).result()
+def kinds_of_event(lab, name):
+    return [each["kind"] for each in lab.events(name) if each["kind"] != "down"]
 
 
 def accept_store(lab, hosts):
@@ -66,9 +54,8 @@ def test_a_guest_that_one_host_cannot_start_goes_to_another_and_one_that_none_ca
 
 def test_a_guest_leaves_a_host_that_has_returned_with_too_little_memory(lab):
     lab.up(scenario(vms(count=2, memory="8MiB"), hosts=(1, 2), host_memory="16MiB"))
-    without_probe(lab)
     lab.gangway("cordon", "r02")
-    lab.command("strike", "power-loss", HOST)
+    lab.command("strike", "power-loss", HOST, "--no-confirm")
     edit_config(lab, HOST, lambda config: config.update(memory="8MiB"))
     lab.command("undo")
     wait_for(lambda: any("already hold" in vm["last_error"] for vm in lab.vms().values()))
@@ -164,39 +151,6 @@ def test_an_accepted_backup_does_not_start_a_guest_that_has_moved_since(lab):
     lines = lab.log(GUEST)
     exchange_store(lab, save_as="real", put_back="backup", also_off=["r01"])
     accept_store(lab, 3)
-    wait_for(lambda: "to end its own copy" in note_on(lab, GUEST))
+    wait_for(lambda: "to end its own copy" in lab.vms()[GUEST]["last_error"])
     assert [each["event"] for each in lab.log(GUEST)].count("start") == 1
     assert processes.is_alive(next(e["pid"] for e in reversed(lines) if e["host"] != HOST))
-
-
-def test_domains_that_an_accepted_store_does_not_know_start_with_an_event(lab):
-    fleet = Fleet(lab)
-    fleet.start(HOST, "db", autostart=True)
-    fleet.wait_until_listed({"db": HOST})
-    await_marks(lab)
-    exchange_store(lab, save_as="real", put_back=None, also_off=["r01", "r02"])
-    accept_store(lab, 3)
-    assert wait_for(lambda: kinds_of_event(lab, "db")) == ["rebooted"]
-    wait_for(lambda: fleet.copies("db") == {HOST: AUTOSTARTED})
-
-
-def test_a_domain_that_is_lost_while_it_is_taken_up_again_is_restarted(lab):
-    fleet = Fleet(lab)
-    fleet.start(HOST, "web", autostart=True)
-    fleet.wait_until_listed({"web": HOST})
-    with unobserved_until_power_loss(lab, fleet, HOST):
-        ledger = connect_as(lab, HOST, via="r02-h01")  # as the daemon would after `vm label`
-        [record] = ledger.call("ListAssignments", "HostAssignments")[0].guests
-        record.definition.tenant = "new"
-        take_up = {
-            "definition": record.definition,
-            "saved": ledger.call("GetSavedDomain", "SavedDomain", guest="web")[
-                0
-            ].SerializeToString(),
-            "boot_id": record.boot_id,
-            "previous_instance": record.instance,
-            "previous_digest": record.definition.libvirt.digest,
-        }
-        ledger.call("ChangeGuest", "GuestReply", guest="web", take_up=take_up)
-        assert lab.vms()["web"]["state"] == "found"
-    wait_for(lambda: fleet.running().get("web", HOST) != HOST)

@@ -168,16 +168,16 @@ def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):
     assert (moves["committed"], moves["rebooted"]) == (1, 0)
 
 
-def test_after_a_power_loss_a_domain_is_started_from_its_definition(lab):
+def test_after_a_power_loss_a_domain_can_be_started_where_it_was_moved(lab):
     guests = GUEST, "writer-0001"
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
     lab.drain("r01")
-    wait_for(lambda: not any(lab.vms()[guest]["image_hosts"] for guest in guests))
+    assert not any(lab.vms()[guest]["image_hosts"] for guest in guests)
     lives = {guest: len(lab.log(guest)) for guest in guests}
     lab.command("strike", "power-loss", "r02", "--for", "1s")
-    wait_for(lambda: all(len(lab.log(guest)) > count for guest, count in lives.items()))
-    lab.audit()
+    lab.audit()  # which starts them
     for guest in guests:
+        assert lab.log(guest)[-1]["host"] == lab.log(guest)[-2]["host"]
         assert [line["event"] for line in lab.log(guest)[lives[guest] :]] == ["start"]
 
 

@@ -15,6 +15,9 @@ from harness import scenario, wait_for
 
 libvirt.registerErrorHandler(lambda *_: None, None)  # or it prints each error that it raises
 
+FENCED = "Gangway"  # in the error of a start that a move file prevents
+MOVES = "etc/gangway-moves"
+
 
 def linux(role, name="linux", memory="192MiB", **keys):
     qemu = {"role": role, **keys}
@@ -134,6 +137,18 @@ def files_of(lab, host, name):
     return [file for folder in folders for file in folder.rglob(f"{name}.*")]
 
 
+def move_files(lab):
+    """The hosts that have one."""
+    files = lab.layout.hosts.glob(f"*/libvirt/{MOVES}/????????-????-????-????-????????????")
+    return {file.relative_to(lab.layout.hosts).parts[0] for file in files}
+
+
+def starts_on(lab, host, name):
+    """How many QEMUs that host has started for the domain."""
+    log = lab.layout.host(host).libvirt / f"log/libvirt/qemu/{name}.log"
+    return log.read_text().count("starting up libvirt version")
+
+
 class Observer:
     """Watches one domain while it is entered, and asks Gangway nothing."""
 
@@ -206,25 +221,28 @@ class Observer:
     def boots(self):
         return sum(line["event"] == "start" for line in self._lab.log(self._name))
 
-    def wait_until_in_one_place(self, autostart, states=("running",), seconds=120):
-        """Returns the only host that has anything of the domain, and its state there."""
+    def wait_until_in_one_place(self, autostart, states=("running",), seconds=120, off=()):
+        """Returns the only host that has anything of the domain, and its state there. The hosts that
+        are `off` do not count."""
         deadline, since = time.monotonic() + seconds, math.inf
+        lit = set(self.hosts.uris).difference(off)
         while True:
-            copies, qemus = self.hosts.copies(self._name), qemu_processes(self._lab, self._name)
-            files = {
-                h: found for h in self.hosts.uris if (found := files_of(self._lab, h, self._name))
-            }
+            copies = {h: copy for h, copy in self.hosts.copies(self._name).items() if h in lit}
+            qemus, unsettled = qemu_processes(self._lab, self._name), move_files(self._lab) & lit
+            files = {h: found for h in lit if (found := files_of(self._lab, h, self._name))}
             host, copy = next(iter(copies.items()), (None, None))
             settled = (
                 len(copies) == 1
                 and copy in [Copy(state, True, autostart) for state in states]
                 and list(qemus.values()) == [host] * (copy.state != "shut off")
                 and list(files) == [host]
+                and not unsettled
             )
             since = min(since, time.monotonic()) if settled else math.inf
             if time.monotonic() > since + 1:
                 return host, copy.state
-            assert settled or time.monotonic() < deadline, f"{copies}; QEMUs {qemus}; files {files}"
+            found = f"{copies}; QEMUs {qemus}; files {files}; move files on {unsettled}"
+            assert settled or time.monotonic() < deadline, found
             time.sleep(0.1)
 
     def wait_for_work(self):

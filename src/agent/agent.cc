@@ -35,7 +35,7 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_boot_id(settings.boot_id);
   host.set_machine(settings.machine);
   host.set_answer_key(settings.answer_key);
-  host.set_has_libvirt(!settings.guests.libvirt_uri.empty());
+  host.set_has_libvirt(settings.libvirt != nullptr);
   host.set_has_unmanaged_libvirt(has_libvirt_in(settings.unmanaged_libvirt));
   return host;
 }
@@ -85,7 +85,7 @@ Agent::Agent(net::Network& network, Settings settings)
                 health.set_bytes_per_second(compute().max_threads() * kBytesPerCoreSecond);
                 return health;
               }),
-      guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
+      guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes, settings_.libvirt.get()),
       dedup_(vault_, member_, settings_.arrivals_log,
              [this] { return as_residents(guests_.running()); }),
       vault_reconciler_(vault_, member_, fenced_ledger_, guests_, settings_.scrubs),
@@ -104,17 +104,13 @@ Agent::Agent(net::Network& network, Settings settings)
   ledger_.on_store_changed = [this] {
     member_.leave();
     registration_.on_store_changed();
-    if (domains_) domains_->on_store_changed();
   };
 }
 
 std::unique_ptr<Domains> Agent::open_domains() {
-  if (settings_.guests.libvirt_uri.empty()) return nullptr;
-  auto host = guest::open_domain_host(settings_.guests);
-  host->undo_forgotten(settings_.run_dir);
-  return std::make_unique<Domains>(std::move(host), settings_.data_dir, settings_.run_dir,
-                                   settings_.hooks, fenced_ledger_, guests_,
-                                   [this](auto& guest) { reconciler_.reconcile_soon(guest); });
+  if (!settings_.libvirt) return nullptr;
+  settings_.libvirt->undo_forgotten(settings_.run_dir);
+  return std::make_unique<Domains>(*settings_.libvirt, settings_.hooks, fenced_ledger_, guests_);
 }
 
 void Agent::route(net::Router& router) {
@@ -145,10 +141,9 @@ void Agent::route(net::Router& router) {
   });
   if (!domains_) {
     router.on<proto::AskLibvirtOnHost>(
-        Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::LibvirtAnswer> {
+        Allow::kOwnRack, [this](auto&, Call& call) -> Task<proto::LibvirtAnswer> {
           member_.require_leader(call);
-          co_return list_unmanaged_domains(settings_.unmanaged_libvirt, request.question(),
-                                           member_.network().identity().name, settings_.answer_key);
+          co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
         });
   }
   router.on<proto::AskLastWorkOnHost>(Allow::kOwnRack,
@@ -194,12 +189,13 @@ Task<> Agent::run() {
   }));
   co_await guests_.adopt_all();
   check_boot_id(settings_, !guests_.all().empty());
-  if (domains_) domains_->watch();
+  if (domains_) domains_->watch(member_);
   if (!guests_.all().empty()) co_await try_await(member_.find_grantor());
   co_await registration_.make();
   moves_.is_ready = true;
-  for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
-  if (domains_) domains_->start();
+  std::set<std::string> adopted = guests_.emulated();
+  if (domains_) adopted.merge(domains_->moves().fenced_guests());
+  for (const std::string& guest : adopted) reconciler_.reconcile_soon(guest);
   spawn("joining the rack", member_.run());
   spawn("reporting guests that do not run",
         report_standstills(member_, guests_, reconciler_, domains_.get()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/domains/domains.h"
 #include "agent/gauges.h"
 #include "agent/moves.h"
 #include "base/cpu_limiter.h"
@@ -19,6 +20,7 @@ struct Settings {
   std::string answer_key = ledger::new_order_key();  // likewise
   Path arrivals_log;                                 // optional
   guest::Settings guests;
+  std::shared_ptr<guest::DomainHost> libvirt;  // null if this host's domains are not to be moved
   Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
   HookSettings hooks;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
@@ -54,8 +56,8 @@ class Agent {
   VaultReconciler vault_reconciler_;
   const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
-                              domains_ ? &domains_->reconciler() : nullptr};
-  Moves moves_{move_host_, vault_, dedup_, guests_, reconciler_, domains_.get()};
+                              domains_ ? &domains_->moves() : nullptr};
+  Moves moves_{move_host_, vault_, dedup_, guests_, reconciler_, domains_ ? &domains_->moves() : nullptr};
 };
 
 }  // namespace gangway::agent

@@ -123,7 +123,7 @@ class Examination {
   void check_run_dir() {
     struct statfs found{};
     if (::statfs(settings_.run_dir.c_str(), &found) != 0 || found.f_type == TMPFS_MAGIC) return;
-    add(problem("disk", "run_dir is not a tmpfs, so a reboot could start a second copy of a domain",
+    add(problem("disk", "run_dir is not a tmpfs, so a domain's pause may wait for a disk",
                 "Set run_dir = \"/run/gangway\" when no drain is open, and restart gangwayd."));
   }
 
@@ -141,7 +141,7 @@ class Examination {
 
   Task<> check_libvirt() {
     if (parts_.domains != nullptr) co_return co_await parts_.domains->examine(answer_);
-    if (list_unmanaged_domains(parts_.settings.unmanaged_libvirt).active().empty()) co_return;
+    if (list_unmanaged_domains(parts_.settings.unmanaged_libvirt).inventory().domains().empty()) co_return;
     add(problem("libvirt", "libvirt runs domains here, and a drain could not move them",
                 "Set guests.libvirt_uri = \"qemu:///system\", and restart gangwayd."));
   }

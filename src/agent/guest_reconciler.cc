@@ -6,7 +6,7 @@
 
 #include "base/names.h"
 #include "ledger/rules/uncommitted.h"
-#include "move/pause_note.h"
+#include "move/recovery.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -19,7 +19,6 @@ constexpr Duration kPollInterval = 2s;
 // The coordinator tells both ends of an abort, but only once, and only if it can reach them.
 constexpr Duration kConfirmInterval = 5s;
 constexpr int kMaxStarts = 3;
-constexpr int kMaxPauseReports = 30;
 constexpr Duration kUnmanagedRetryDelay = 5s;  // only an administrator can end that
 
 std::shared_ptr<GuestReconciler::Slot> GuestReconciler::slot_of(const std::string& guest) {
@@ -34,9 +33,13 @@ Task<> GuestReconciler::poll() {
   for (;;) {
     co_await sleep(kPollInterval);
     for (const auto& local_guest : guests_.running()) {
-      if (!local_guest->vmm().is_alive()) reconcile_soon(local_guest->name());
+      if (!local_guest->definition().has_libvirt() && !local_guest->vmm().is_alive()) reconcile_soon(local_guest->name());
     }
     for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
+    // A move file that an administrator has mended has another guest's name than before.
+    for (const std::string& guest : domains_ ? domains_->fenced_guests() : std::set<std::string>()) {
+      if (slots_[guest].expired()) reconcile_soon(guest);
+    }
     if (std::exchange(has_missed_records_, false)) {
       spawn("looking for mended records", [this]() -> Task<> {
         co_await sleep(kUnmanagedRetryDelay);
@@ -50,15 +53,6 @@ Task<> GuestReconciler::poll() {
         confirm_move(guest, slot);
     }
   }
-}
-
-Task<> GuestReconciler::reconcile_domain(std::string guest) {
-  const auto attempt = [&]() -> Task<> {
-    const auto record = co_await ledger_.confirm(guest);
-    if (!record) throw Error(Error::kNotFound, "it has no record");
-    co_await domains_->reconcile(guest, record);
-  };
-  if (co_await try_await(attempt())) reconcile_soon(guest);
 }
 
 // A move finds its own outcome, but may not know yet that somebody else has aborted it.
@@ -92,7 +86,10 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       unsettled_.insert(guest);
       error = co_await try_await(reconcile(guest));
       if (!error) unsettled_.erase(guest);
-      co_await report_outlasting_pause(guest);
+for (const auto& instance : guests_.of(guest)) {
+if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
+co_await move::report_outlasting_pause(ledger_.unfenced(), *instance, guests_.directory_of(instance->instance()));
+}
     }
     // With no answer from the ledger, nothing new is known.
     const bool unmanaged = error && error->kind() == Error::kCorrupt;
@@ -108,28 +105,9 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
   });
 }
 
-// No move is under way, so a note beside an instance that runs is of a pause that has just ended.
-Task<> GuestReconciler::report_outlasting_pause(std::string guest) {
-  for (const auto& instance : guests_.of(guest)) {
-    if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
-    const auto note = move::PauseNote::take(guests_.directory_of(instance->instance()));
-    if (!note) continue;
-    proto::ReportMoveStats report;
-    report.set_id(note->move);
-    report.set_outlasting_pause_us(to_microseconds(now() - note->began));
-    // The first try holds the guest's next move up, and so the end of its drain.
-    if (!co_await try_await(ledger_.unfenced().send_stats(report))) continue;
-    spawn("reporting a pause of " + guest, [this, report]() -> Task<> {
-      for (int tries = 0; tries < kMaxPauseReports; ++tries, co_await sleep(1s)) {
-        if (!co_await try_await(ledger_.unfenced().send_stats(report))) break;
-      }
-    });
-  }
-}
-
 Task<> GuestReconciler::reconcile_all() {
   std::set<std::string> unsettled = guests_.unadopted();
-  for (const auto& local_guest : guests_.all()) unsettled.insert(local_guest->name());
+  unsettled.merge(guests_.emulated());
   const proto::HostAssignments assignments = co_await ledger_.unfenced().assignments();
   has_missed_records_ = assignments.is_incomplete();
   for (const GuestRecord& record : assignments.guests()) {
@@ -145,6 +123,8 @@ Task<> GuestReconciler::reconcile_all() {
       unsettled.insert(record.definition().name());
     }
   }
+  for (const auto& move : assignments.unsettled_moves()) unsettled.insert(move.guest());
+  if (domains_ != nullptr) unsettled.merge(domains_->fenced_guests());
   unsettled.insert(registration_.unmanaged().begin(), registration_.unmanaged().end());
   for (const std::string& guest : unsettled) reconcile_soon(guest);
 }
@@ -161,15 +141,26 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
     unmanaged.insert(guest);
   };
   TaskGroup checks;
-  for (const auto& local_guest : guests_.all()) checks.start(check(local_guest->name()));
+  for (const std::string& guest : guests_.emulated()) checks.start(check(guest));
   co_await checks.join();
   co_return unmanaged;
 }
 
 // Throws Error::kCorrupt if the ledger and this host contradict each other.
 Task<> GuestReconciler::reconcile(std::string guest) {
+  // A domain may have the name of an emulated guest, and neither must hold up the other.
+  bool is_settled = true;
+  std::optional<Error> error;
+  if (domains_ != nullptr) error = co_await try_await(domains_->settle(guest), is_settled);
+  co_await reconcile_emulated(guest);
+  if (!is_settled) awaiting_commit_.insert(guest);
+  if (error) throw Error(*error);
+}
+
+Task<> GuestReconciler::reconcile_emulated(std::string guest) {
   co_await guests_.adopt_rest(guest);
   auto record = co_await ledger_.confirm(guest);
+  if (record && record->definition().has_libvirt()) record.reset();
   // This instance is the guest, and no copy of it. To end it would end the guest.
   for (const auto& local_guest : guests_.of(guest)) {
     if (!record || record->instance() != local_guest->instance() || record->owner() == self_.host ||
@@ -197,7 +188,6 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     record =
         co_await ledger_.ask(ledger::abort_request(guest, MoveId{guests_.last_move(*local_guest)}));
   }
-  if (domains_ != nullptr) record = co_await domains_->reconcile(guest, std::move(record));
   if (!record) {
     if (guests_.of(guest).empty()) awaiting_commit_.erase(guest);
     // A deletion asks the owner first, so this may be a store that has lost everything.
@@ -207,10 +197,6 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     if (guests_.of(guest).empty()) co_return;
     throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
   }
-  if (domains_ == nullptr && record->definition().has_libvirt() && record->owner() == self_.host &&
-      record->boot_id() == self_.boot_id && record->state() == GuestRecord::RUNNING) {
-    co_return co_await leave_domain(*record);
-  }
   for (const proto::Image* image : ledger::images_of(*record)) {
     if (std::ranges::count(image->wanted(), self_.host) != 0) vault_reconciler_.wake();
   }
@@ -219,16 +205,6 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     throw Error(Error::kCorrupt, "it runs here, but the ledger has another guest of this name");
   co_await apply_record(*record);
   co_await follow_commit(*record);
-}
-
-// The domain was taken up while this daemon had a libvirt_uri. It is unmanaged until it stops.
-Task<> GuestReconciler::leave_domain(const GuestRecord& record) {
-  const auto instances = guests_.of(record.definition().name());
-  if (std::ranges::any_of(instances, [](auto& each) { return each->vmm().is_alive(); })) {
-    throw Error(Error::kCorrupt, "it is a domain, and guests.libvirt_uri is not set");
-  }
-  co_await check_is_gone(record);
-  co_await ledger_.report(record, Report::GONE);
 }
 
 // A guest's process may still exist although this daemon does not know of it.
@@ -242,11 +218,9 @@ Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
               *process, directory.string());
 }
 
-// Domains are the DomainReconciler's business.
 Task<> GuestReconciler::apply_record(GuestRecord record) {
-  auto local_guests = guests_.of(record.definition().name());
-  std::erase_if(local_guests, [](const auto& each) { return each->definition().has_libvirt(); });
-  const bool is_own = record.owner() == self_.host && !record.definition().has_libvirt();
+  const auto local_guests = guests_.of(record.definition().name());
+  const bool is_own = record.owner() == self_.host;
   const bool may_have_run =
       record.state() == GuestRecord::RUNNING || record.state() == GuestRecord::DELETING;
   if (may_have_run && is_own && record.boot_id() == self_.boot_id &&
@@ -312,49 +286,22 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
     co_return vault::remove_unwritten(guests_.directory_of(InstanceId{record.instance()}));
   }
   awaiting_commit_.insert(guest);
-  if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
-    co_await check_after_restart(guest, record.uncommitted());
-  } else if (!is_source &&
-             (!record.uncommitted().replicas().empty() || record.uncommitted().awaits_resume())) {
+  if (is_source) {
+    // The paused instance is the only one that the record lets this host keep.
+    const auto instances = guests_.of(guest);
+    const auto paused = instances.empty() ? nullptr : instances[0];
+    co_await move::check_after_restart(ledger_, record, paused);
+  } else if (!record.uncommitted().replicas().empty() || record.uncommitted().awaits_resume()) {
     proto::ChangeGuest change = ledger::synced_request(self_, guest, MoveId{move.id()}, {});
-    std::optional<move::ArrivalNote> arrival;
     if (record.uncommitted().awaits_resume()) {
-      const InstanceId instance{record.instance()};
-      arrival.emplace(guests_.directory_of(instance), guest, instance);
-      // apply_record() has just resumed it. The note matters only if this report is lost.
-      const auto note = [&]() -> Task<> {
-        co_return arrival->write(move::ArrivalNote::Stage::kStarted);
-      };
-      if (arrival->stage() && arrival->stage() != move::ArrivalNote::Stage::kStarted)
-        co_await try_await(note());
-      change.mutable_synced()->set_held_us(to_microseconds(arrival->held()));
+      const Path directory = guests_.directory_of(InstanceId{record.instance()});
+      move::PauseNote::end(directory);  // apply_record() has just resumed it
+      if (const auto pause = move::PauseNote::read(directory))
+        change.mutable_synced()->set_held_us(to_microseconds(pause->length()));
     }
     co_await ledger_.ask(std::move(change));
-    if (arrival) arrival->remove();
     vault_reconciler_.wake();
   }
-}
-
-// The source's check, when only the root is left to check against. The paused instance is the only
-// one that the record lets this host keep, and its process may have gone.
-Task<> GuestReconciler::check_after_restart(std::string guest, proto::UncommittedMove move) {
-  const auto instances = guests_.of(guest);
-  const bool can_check =
-      !instances.empty() && move.device_state_digest().size() == sizeof(page::Digest);
-  proto::ChangeGuest change =
-      ledger::checked_request(guest, MoveId{move.move().id()},
-                              can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
-  const bool differs = can_check && !co_await move::matches_root(*instances[0], move);
-  if (differs && instances[0]->vmm().departure().writes_after_saving()) {
-    // The tracking that could tell those harmless writes from others has ended with the daemon.
-    change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
-  } else if (differs) {
-    spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
-                  guest);
-    // A root does not tell how many pages differ.
-    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
-  }
-  co_await ledger_.retry_until_answered(change);
 }
 
 Task<> GuestReconciler::start(const GuestRecord& record) {

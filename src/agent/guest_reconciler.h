@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/domains/reconciler.h"
+#include "agent/domains/domain_moves.h"
 #include "agent/images/vault_reconciler.h"
 #include "agent/local_guests.h"
 #include "agent/registration.h"
@@ -16,7 +16,7 @@ class GuestReconciler {
   // `domains` is null on a host without libvirt.
   GuestReconciler(ledger::FencedLedgerClient& ledger, LocalGuests& guests,
                   VaultReconciler& vault_reconciler, Registration& registration,
-                  DomainReconciler* domains)
+                  DomainMoves* domains)
       : ledger_(ledger),
         guests_(guests),
         vault_reconciler_(vault_reconciler),
@@ -45,7 +45,6 @@ class GuestReconciler {
   Task<> poll();  // notices processes that die and moves that end; never returns
 
   // For the end of a move, whose caller holds the lock.
-  Task<> reconcile_domain(std::string guest);  // at once, or else soon
   void watch_for_commit(const std::string& guest) { awaiting_commit_.insert(guest); }
   bool is_awaiting_commit(const std::string& guest) const {
     return awaiting_commit_.contains(guest);
@@ -56,12 +55,10 @@ class GuestReconciler {
  private:
   void confirm_move(const std::string& guest, const std::shared_ptr<Slot>& slot);
   Task<> reconcile(std::string guest);
-  Task<> leave_domain(const proto::GuestRecord& record);
+  Task<> reconcile_emulated(std::string guest);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
-  Task<> report_outlasting_pause(std::string guest);
   Task<> follow_commit(const proto::GuestRecord& record);
-  Task<> check_after_restart(std::string guest, proto::UncommittedMove move);
   Task<> start(const proto::GuestRecord& record);
 
   ledger::FencedLedgerClient& ledger_;
@@ -69,7 +66,7 @@ class GuestReconciler {
   LocalGuests& guests_;
   VaultReconciler& vault_reconciler_;
   Registration& registration_;
-  DomainReconciler* const domains_;
+  DomainMoves* const domains_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
   std::set<std::string> unsettled_;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "guest/domain_host.h"
 #include "guest/local_guest.h"
 #include "ledger/client/fenced_client.h"
 
@@ -12,19 +13,17 @@ namespace gangway::agent {
 // from which a later daemon can adopt it. Loop only.
 class LocalGuests {
  public:
-  LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes);
+  // `libvirt` is null on a host without it.
+  LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes, guest::DomainHost* libvirt = nullptr);
 
   // An instance that cannot be adopted may still be running. So nothing may be done about its guest
   // before adopt_rest() has returned, which throws Error::kCorrupt for as long as it fails.
   Task<> adopt_all();
-  Task<> adopt_rest(std::string guest);
-  std::set<std::string> unadopted() const;
-  // Replaces it with a new view of the same process, as a restarted daemon would have. The caller
-  // holds the guest's lock, and then has it reconciled.
-  Task<> adopt_again(std::shared_ptr<guest::LocalGuest> local_guest);
+  Task<> adopt_rest(std::string name_or_uuid);  // an emulated guest's name, or a domain's UUID
+  std::set<std::string> unadopted() const;  // the emulated guests
 
   // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
-  // the instance only if `fill` has returned. `offer` is guest::start()'s.
+  // the instance only if `fill` has returned. `offer` is DomainHost::receive()'s.
   using Fill = std::function<Task<>(guest::LocalGuest&)>;
   Task<std::shared_ptr<guest::LocalGuest>> create(proto::GuestDefinition definition,
                                                   InstanceId instance, guest::Start how,
@@ -32,7 +31,7 @@ class LocalGuests {
   Task<> destroy(std::shared_ptr<guest::LocalGuest> local_guest);
   Task<> forget(std::shared_ptr<guest::LocalGuest> local_guest);  // and leaves its process alone
 
-  // Records the last move in which the instance took part, for later daemons too. Until then,
+  // Records the last move in which an emulated guest's instance took part, for later daemons too. Until then,
   // last_move() returns the instance's id.
   void note_move(const guest::LocalGuest& local_guest, MoveId move) const;
   uint64_t last_move(const guest::LocalGuest& local_guest) const;
@@ -46,7 +45,8 @@ class LocalGuests {
   Task<> end_spare_namesakes(proto::GuestRecord record, ledger::FencedLedgerClient& ledger);
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
-  std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;
+  std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;  // not domains
+  std::set<std::string> emulated() const;  // their names
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
   std::shared_ptr<guest::LocalGuest> domain(const std::string& uuid) const;  // null if none
   uint64_t room() const { return memory_bytes_ - std::min(used_bytes_, memory_bytes_); }
@@ -60,6 +60,7 @@ class LocalGuests {
   const Path run_dir_;
   const guest::Settings settings_;
   const uint64_t memory_bytes_;
+  guest::DomainHost* const libvirt_;
   uint64_t used_bytes_ = 0;
   std::map<InstanceId, std::shared_ptr<guest::LocalGuest>> guests_;
   std::map<Path, proto::GuestDefinition> unadopted_;  // by directory

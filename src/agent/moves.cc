@@ -24,9 +24,7 @@ Task<> Moves::leave(move::SourceMove& move, Instance instance) {
     guests_.note_running(*instance);
   } else if (decision == RunDecision::kKeep) {
     reconciler_.watch_for_commit(instance->name());
-  } else if (instance->definition().has_libvirt()) {
-    co_await reconciler_.reconcile_domain(instance->name());  // its definition must go too
-  } else {
+  } else if (!instance->definition().has_libvirt()) {
     co_await guests_.destroy(instance);
   }
 }
@@ -37,18 +35,21 @@ Task<> Moves::arrive(move::DestinationMove& move, Instance instance) {
     co_return co_await move.take_over();
   };
   const RunDecision decision = co_await await_decision(instance->name(), steps());
+  const bool is_domain = instance->definition().has_libvirt();
   if (decision == RunDecision::kEnd) {
-    co_await guests_.destroy(instance);
-    if (instance->definition().has_libvirt())
-      domains_->forget_arrival(instance->definition().libvirt(), instance->instance());
-    co_return;
+    if (is_domain) reconciler_.reconcile_soon(instance->name());
+    co_return co_await guests_.destroy(instance);
   }
   GANGWAY_CHECK(decision == RunDecision::kRun);  // only a source keeps an instance paused
   instance->note_running();
   guests_.note_running(*instance);
-  // A domain's definition must follow it, before the commit.
-  if (instance->definition().has_libvirt()) co_await reconciler_.reconcile_domain(instance->name());
-  if (instance->retired()) co_return;
+  if (is_domain) {
+    bool is_settled = false;
+    if (co_await try_await(domains_->settle_files(instance->name()), is_settled))
+      reconciler_.reconcile_soon(instance->name());
+    if (!is_settled) reconciler_.watch_for_commit(instance->name());
+    co_return;
+  }
   co_await move.sync_image();
   if (!co_await move.report_synced()) reconciler_.reconcile_soon(instance->name());
 }
@@ -66,22 +67,6 @@ Task<RunDecision> Moves::await_decision(std::string guest, Task<RunDecision> ste
 }
 
 // ---- Before a move begins
-
-// QEMU frees an unplugged DIMM some time after libvirt has dropped it, so a domain may have been
-// taken up with a block that it no longer has. This then throws, until the new view is reconciled.
-Task<> Moves::refresh_memory(std::string guest) {
-  const auto instances = guests_.of(guest);
-  if (instances.size() != 1 || !instances[0]->definition().has_libvirt()) co_return;
-  guest::Vmm& vmm = instances[0]->vmm();
-  if (vmm.is_held() || !instances[0]->has_run_here() || reconciler_.is_awaiting_commit(guest))
-    co_return;
-  bool is_stale = false;
-  co_await try_await(blocking().run([&] { return vmm.has_other_memory(); }), is_stale);
-  if (!is_stale) co_return;
-  co_await guests_.adopt_again(instances[0]);
-  reconciler_.reconcile_soon(guest);
-  throw Error(Error::kNotFound, "its memory has changed, so its move must be ordered again");
-}
 
 Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   const auto slot = reconciler_.slot_of(order.guest());
@@ -101,25 +86,38 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   const Semaphore::Permit lock = co_await slot->lock.acquire();
   if (is_successor) slot->has_successor = false;
   GANGWAY_CHECK(!slot->move);
-  if (!is_successor) co_await refresh_memory(order.guest());
-  const auto local_guests = guests_.of(order.guest());
-  if (local_guests.size() != 1 || !local_guests[0]->has_run_here() ||
-      local_guests[0]->vmm().is_held() || reconciler_.is_awaiting_commit(order.guest())) {
+  const auto error = co_await try_await(send_locked(*slot, *redirect));
+  if (!order.uuid().empty()) reconciler_.reconcile_soon(order.guest());  // to settle its move file
+  if (error) throw Error(*error);
+  co_return proto::MoveEnded();
+}
+
+Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& redirect) {
+  const proto::MoveOrder& order = redirect.order;
+  std::optional<DomainMoves::Leaving> domain;
+  std::vector<Instance> instances;
+  if (order.uuid().empty()) {
+    if (!reconciler_.is_awaiting_commit(order.guest())) instances = guests_.of(order.guest());
+  } else if (domains_ != nullptr) {
+    domain = co_await domains_->prepare_to_leave(order);
+    instances = {guests_.domain(order.uuid())};
+  }
+  if (instances.size() != 1 || !instances[0]->has_run_here() || instances[0]->vmm().is_held()) {
     reconciler_.reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "the guest is not running on this host");
   }
-  guests_.note_move(*local_guests[0], MoveId{order.id()});
-  move::SourceMove sender(host_, local_guests[0], order,
-                          guests_.directory_of(local_guests[0]->instance()), redirect->quiet_stops);
-  slot->move = {order.id(), std::bind_front(&move::SourceMove::cancel, &sender), &sender};
-  if (local_guests[0]->definition().has_libvirt()) {
-    sender.ask_for_veto = [&] { return domains_->why_it_must_stay(local_guests[0], order); };
-    sender.before_root = [&] { return domains_->check_unchanged(local_guests[0]); };
+  const Instance& instance = instances[0];
+  guests_.note_move(*instance, MoveId{order.id()});
+  move::SourceMove sender(host_, instance, order, guests_.directory_of(instance->instance()),
+                          redirect.quiet_stops);
+  slot.move = {order.id(), std::bind_front(&move::SourceMove::cancel, &sender), &sender};
+  if (domain) {
+    *sender.domain.mutable_definition() = domain->found.definition;
+    sender.domain.set_saved(domain->found.saved.SerializeAsString());
+    sender.ask_for_veto = [&] { return domains_->fence_source(order, *domain, instance->instance()); };
+    sender.before_root = [&] { return domains_->check_unchanged(*domain); };
   }
-  const auto error = co_await try_await(leave(sender, local_guests[0]));
-  if (domains_ != nullptr) domains_->note_move_ended(order.id());
-  if (error) throw Error(*error);
-  co_return proto::MoveEnded();
+  co_await leave(sender, instance);
 }
 
 Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionPtr source) {
@@ -143,59 +141,65 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   if (slot->move) slot->move->cancel("a later move has been opened");
   auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
-  co_await guests_.adopt_rest(request.guest());
-  co_await guests_.end_spare_namesakes(*record, host_.ledger);
-  if (guests_.runs_namesake_of(*record))
-    throw Error(Error::kConflict, "the destination runs another guest of the same name");
-  co_await destroy_leftovers(*record, request.guest());
+  const auto claim = std::make_shared<Inventory::Claim>();
   if (record->definition().has_libvirt()) {
-    const std::string taken = co_await domains_->reconciler().why_uuid_is_taken(*record);
-    if (!taken.empty()) throw Error(Error::kConflict, "{}", taken);
+    *claim = co_await domains_->prepare_to_arrive(*record);
+  } else {
+    co_await destroy_leftovers(*record, request.guest());
   }
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
-  const InstanceId instance = instance_made_by(MoveId{request.id()});
-  if (record->definition().has_libvirt())
-    co_await domains_->note_arrival(record->definition(), instance);
-  proto::GuestDefinition definition = record->definition();
-  if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record->owner());
-  Instance local_guest;
-  if (const auto error = co_await try_await(
-          guests_.create(definition, instance, guest::Start::kEmpty, {}, request.offer()),
-          local_guest)) {
-    // A directory that is still there is an earlier daemon's, and so may be a copy.
-    if (definition.has_libvirt() && !std::filesystem::exists(guests_.directory_of(instance)))
-      domains_->forget_arrival(definition.libvirt(), instance);
-    throw Error(*error);
-  }
+  const Instance local_guest = co_await make_instance(*record, request.offer());
   guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
     receiver = std::make_shared<move::DestinationMove>(
-        host_, session, local_guest, source, record->move(), guests_.directory_of(instance));
+        host_, session, local_guest, source, record->move(), guests_.directory_of(local_guest->instance()));
   } catch (const Error&) {
     reconciler_.reconcile_soon(request.guest());
     throw;
   }
   const proto::MoveBegun begun = receiver->begin(request.zero_chunks());
   slot->move = {request.id(), std::bind_front(&move::DestinationMove::cancel, receiver)};
-  spawn("receiving " + request.guest(), [this, slot, lock, local_guest, receiver]() -> Task<> {
+  spawn("receiving " + request.guest(), [this, slot, lock, claim, local_guest, receiver]() -> Task<> {
     const Semaphore::Permit pass = std::move(*lock);
+    const Inventory::Claim claimed = std::move(*claim);
     co_await arrive(*receiver, local_guest);
   });
   co_return begun;
 }
 
+Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std::string offer) {
+  proto::GuestDefinition definition = record.definition();
+  if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record.owner());
+  Instance instance = co_await guests_.create(definition, instance_made_by(MoveId{record.move().id()}),
+                                              guest::Start::kEmpty, {}, std::move(offer));
+  if (!definition.has_libvirt()) co_return instance;
+  const auto error = co_await try_await(domains_->fence_destination(record));
+  if (!error) co_return instance;
+  reconciler_.reconcile_soon(definition.name());
+  co_await guests_.destroy(instance);
+  // That reconciliation would abort the move too, but without the reason.
+  const Error failure(error->kind(), "its destination cannot define it: {}", error->what());
+  proto::ChangeGuest abort =
+      ledger::abort_request(definition.name(), MoveId{record.move().id()}, failure.what());
+  if (error->kind() == Error::kNoRoom) abort.mutable_abort()->set_abort_cause(proto::MoveRecord::NO_ROOM);
+  co_await try_await(host_.ledger.ask(std::move(abort)));
+  throw Error(failure);
+}
+
 // Any instance of this guest that is here belongs to an earlier move, or to this move under an
 // earlier daemon.
 Task<> Moves::destroy_leftovers(const proto::GuestRecord& record, const std::string& guest) {
+  co_await guests_.adopt_rest(guest);
+  co_await guests_.end_spare_namesakes(record, host_.ledger);
+  if (guests_.runs_namesake_of(record))
+    throw Error(Error::kConflict, "the destination runs another guest of the same name");
   for (const auto& local_guest : guests_.of(guest)) {
     if (ledger::may_run(record, host_.ledger.self(), local_guest->instance()) !=
             RunDecision::kEnd ||
-        local_guest->has_run_here() || record.instance() == local_guest->instance() ||
-        (local_guest->definition().has_libvirt() &&
-         (domains_ == nullptr || !domains_->has_arrived(*local_guest)))) {
+        local_guest->has_run_here() || record.instance() == local_guest->instance()) {
       reconciler_.reconcile_soon(guest);
       throw Error(Error::kConflict, "the destination already has an instance of that guest");
     }

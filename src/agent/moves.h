@@ -10,10 +10,10 @@
 //   destroy the instance <------ once both are in
 //
 // ledger/rules/ decides each change in the middle. If a daemon dies on the way, or the source
-// reports first, the GuestReconciler takes the remaining steps.
+// reports first, the GuestReconciler takes the remaining steps. A domain has no image, and has the
+// steps of domains/domain_moves.h instead.
 #pragma once
 
-#include "agent/domains/domains.h"
 #include "agent/guest_reconciler.h"
 #include "dedup/service.h"
 #include "move/destination_move.h"
@@ -25,7 +25,7 @@ class Moves {
  public:
   // `domains` is null on a host without libvirt.
   Moves(move::Host& host, vault::Vault& vault, dedup::Service& dedup, LocalGuests& guests,
-        GuestReconciler& reconciler, Domains* domains)
+        GuestReconciler& reconciler, DomainMoves* domains)
       : host_(host),
         vault_(vault),
         dedup_(dedup),
@@ -40,12 +40,13 @@ class Moves {
   bool is_ready = false;  // to receive: the host has adopted its instances, and is registered
 
  private:
-  Task<> refresh_memory(std::string guest);
   using Instance = std::shared_ptr<guest::LocalGuest>;
 
+  Task<> send_locked(GuestReconciler::Slot& slot, const move::Redirect& redirect);
   Task<> leave(move::SourceMove& move, Instance instance);
   Task<> arrive(move::DestinationMove& move, Instance instance);
   Task<ledger::RunDecision> await_decision(std::string guest, Task<ledger::RunDecision> steps);
+  Task<Instance> make_instance(const proto::GuestRecord& record, std::string offer);
   Task<> destroy_leftovers(const proto::GuestRecord& record, const std::string& guest);
 
   move::Host& host_;
@@ -53,7 +54,7 @@ class Moves {
   dedup::Service& dedup_;
   LocalGuests& guests_;
   GuestReconciler& reconciler_;
-  Domains* const domains_;
+  DomainMoves* const domains_;
 };
 
 }  // namespace gangway::agent

@@ -12,7 +12,6 @@ using Reasons = std::map<std::string, Standstill::Why>;  // by guest
 
 constexpr Duration kLookEvery = 250ms;
 constexpr Duration kWorthTelling = 3s;  // far longer than a move's usual pause
-constexpr Duration kListLasts = 3s;     // libvirt is asked twice a second
 
 std::optional<Standstill::Why> why_still(guest::LocalGuest& instance, const Domains* domains) {
   // Others may have started such a domain again.
@@ -24,15 +23,13 @@ std::optional<Standstill::Why> why_still(guest::LocalGuest& instance, const Doma
   if (domains == nullptr || !instance.definition().has_libvirt())
     return is_unknown ? std::optional(Standstill::UNCONFIRMED) : std::nullopt;
 
-  using Listed = guest::DomainHost::Listed;
-  const Listed::Motion motion =
-      domains->watcher().motion_of(instance.definition().libvirt().uuid());
-  const bool is_current = now() < domains->watcher().listed_at() + kListLasts;
-  if (is_current && motion == Listed::kRuns) return std::nullopt;
+  using Motion = guest::DomainHost::Motion;
+  const auto motion = domains->inventory().motion_of(instance.definition().libvirt().uuid());
+  if (motion == Motion::kRuns) return std::nullopt;
   if (instance.vmm().is_held()) return is_unknown ? Standstill::UNCONFIRMED : Standstill::MOVE;
-  if (!is_current) return Standstill::LIBVIRT_SILENT;
-  if (motion == Listed::kSuspended) return Standstill::SUSPENDED;
-  return motion == Listed::kDiskError ? Standstill::DISK_ERROR : Standstill::LIBVIRT;
+  if (!motion) return Standstill::LIBVIRT_SILENT;
+  if (motion == Motion::kSuspended) return Standstill::SUSPENDED;
+  return motion == Motion::kDiskError ? Standstill::DISK_ERROR : Standstill::LIBVIRT;
 }
 
 Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconciler,

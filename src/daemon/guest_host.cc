@@ -3,11 +3,11 @@
 #include <fstream>
 
 #include "agent/agent.h"
-#include "agent/domains/leaving.h"
 #include "api/metrics.h"
 #include "base/pool.h"
 #include "daemon/roles.h"
 #include "guest/memory.h"
+#include "libvirt/host/host.h"
 
 namespace gangway::daemon {
 namespace {
@@ -42,6 +42,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .machine = read_machine_id(),
                                .arrivals_log = host.arrivals_log,
                                .guests = host.guests,
+.libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
                                .unmanaged_libvirt = host.unmanaged_libvirt,
                                .hooks = host.hooks,
                                .cpu_limiter = &cpu_limiter()});
@@ -56,20 +57,12 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
 
 Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
   if (host.guests.libvirt_uri.empty()) co_return;
-  net::Credentials credentials(config.tls);
-  net::Network network(credentials, config.address, config.failure_timeout);
-  network.listen();  // this fails while the daemon runs, which would take the domains up again
-  ledger::Client ledger(network, host.control_hosts, config.data_dir / "store-mark");
-  const auto libvirt = guest::open_domain_host(host.guests);
-  agent::DomainNotes notes(libvirt->guards_dir(), guest::permits_dir(host.run_dir),
-                           libvirt->spare_guards_dir());
-  const auto error = co_await try_await(agent::leave(ledger, {config.name, config.boot_id}, notes));
-  fmt::print(error ? stderr : stdout, "{}\n",
-             error ? error->what()
-                   : fmt::format("{0} has given up its domains. Now run `gangway host forget {0}`.",
-                                 config.name));
-  std::fflush(nullptr);
-  std::_Exit(error ? 1 : 0);  // the network's tasks are still at work
+  const agent::MoveFiles files(libvirt::open_host(host.guests)->moves_dir());
+  if (!files.all().empty()) {
+    throw Error(Error::kConflict, "{} is moving, or may run on another host; start gangwayd, let it settle, and try again",
+                files.all().begin()->second.guest().name());
+  }
+  fmt::print("{0} has no unsettled move. Now run `gangway host forget {0}`.\n", config.name);
 }
 
 }  // namespace gangway::daemon

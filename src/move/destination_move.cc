@@ -4,6 +4,7 @@
 
 #include "base/lists.h"
 #include "move/loading.h"
+#include "move/pause_note.h"
 #include "move/phase.h"
 #include "page/compression.h"
 #include "transfer/wire.h"
@@ -32,6 +33,12 @@ Task<> end_patience(rack::Member& member, net::ConnectionPtr source, std::string
 
 }  // namespace
 
+std::string first_resume(guest::Vmm& vmm) {
+  std::string refusal = vmm.resume_arrival();
+  if (refusal.empty() || !vmm.is_alive() || vmm.forbid_resume()) return refusal;
+  return vmm.resume_arrival();  // others may have resumed it since
+}
+
 DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession> session,
                                  std::shared_ptr<guest::LocalGuest> local_guest,
                                  net::ConnectionPtr source, const proto::OpenedMove& move,
@@ -46,7 +53,9 @@ DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession
       sink_(guest_),
       pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
       handover_(host.ledger.self(), guest_->name(), move_that_made(guest_->instance()),
-                guest_->instance()) {}
+                guest_->instance()) {
+  if (!has_image_) image_.write_no_maps();
+}
 
 void DestinationMove::route(net::Router& router) {
   const auto route = [&]<typename Reply, typename Request>(
@@ -101,7 +110,6 @@ Task<ledger::RunDecision> DestinationMove::take_over() {
   store_wait_ = now() - asked;
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
-  if (decision == ledger::RunDecision::kEnd) note_.remove();
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
   spawn("ending a move's stream", end_patience(host_.member, source_, gang_, handover_.move()));
   advance(step_, Step::kDeciding, Step::kDecided);
@@ -119,27 +127,18 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
     const bool has_died = !vmm.is_alive() && guest::writes_to_disk(guest_->definition());
     return has_died ? "its instance died before it ran" : vmm.finish_arrival();
   };
-  const auto resume = [&] {
-    note_.write(ArrivalNote::Stage::kMayHaveRun);
-    std::string refusal = vmm.resume_arrival();
-    const bool is_final = !refusal.empty() && (!vmm.is_alive() || vmm.forbid_resume());
-    if (!refusal.empty() && !is_final) refusal = vmm.resume_arrival();  // others may have, since
-    note_.write(refusal.empty() ? ArrivalNote::Stage::kStarted
-                : is_final      ? ArrivalNote::Stage::kRefused
-                                : ArrivalNote::Stage::kNeverRan);
-    return refusal;
-  };
+  const auto resume = [&] { return first_resume(vmm); };
   std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
   if (why_not.empty()) why_not = co_await blocking().run(resume, Priority::kUrgent);
   started_ = now();
+  PauseNote::end(directory_);
   if (why_not.empty()) co_return ledger::RunDecision::kRun;
 
   spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
   co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
-  note_.write(ArrivalNote::Stage::kRefused);
   co_await ledger_.retry_until_answered(
       ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
-                              proto::ChangeGuest::Report::NEVER_RAN, note_.held(), why_not));
+                              proto::ChangeGuest::Report::NEVER_RAN, now() - root_arrived_, why_not));
   co_return ledger::RunDecision::kEnd;
 }
 
@@ -160,7 +159,6 @@ Task<bool> DestinationMove::report_synced() {
       ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_);
   change.mutable_synced()->set_held_us(to_microseconds(started_ - root_arrived_));
   const auto error = co_await try_await(ledger_.retry_until_answered(change));
-  if (!error && !guest_->definition().has_libvirt()) note_.remove();
   co_return !error && !synced_hosts_.empty();
 }
 
@@ -203,7 +201,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     co_await populating_.join();
     TaskGroup all;
     all.start(check_ahead());
-    all.start(image_.prepare());
+    if (has_image_) all.start(image_.prepare());
     all.start(try_the_store());
     co_await all.join();
   };
@@ -268,7 +266,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
   phase_ = Phase::kFinalizing;
   const Time began = root_arrived_ = now();
-  note_.write(ArrivalNote::Stage::kNeverRan);
+  PauseNote{handover_.move(), began}.write(directory_);
   const std::string device_state(
       as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;
@@ -293,7 +291,12 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
 
 // The image then outlives this daemon, although no disk has been waited for.
 Task<proto::Image> DestinationMove::finish_image(std::string device_state) {
-  const proto::Image image = co_await image_.finish(std::move(device_state));
+  proto::Image image;
+  if (!has_image_) {
+    image.set_device_state_digest(vault::digest_of(device_state));
+    co_return image;
+  }
+  image = co_await image_.finish(std::move(device_state));
   const auto frames = image_.unwritten();
   co_await blocking().run([&] { vault::save_unwritten(directory_, frames); }, Priority::kUrgent);
   co_return image;

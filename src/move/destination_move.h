@@ -1,12 +1,15 @@
 #pragma once
 
-#include "move/arrival_note.h"
 #include "move/guest_pages.h"
 #include "move/host.h"
 #include "move/verification.h"
 #include "transfer/page_receiver.h"
 
 namespace gangway::move {
+
+// Resumes an instance that a move has brought, after Vmm::finish_arrival(). Returns why not if it
+// cannot run and never has. It blocks.
+std::string first_resume(guest::Vmm& vmm);
 
 // The destination's end of one move. Loop only.
 class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
@@ -25,6 +28,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   // With kRun the guest is running here, and the other steps follow. With kEnd it is the caller's
   // to destroy. It does not return while the outcome is unknown.
   Task<ledger::RunDecision> take_over();
+  // These two are only for an emulated guest. A domain has no image.
   Task<> sync_image();
   Task<bool> report_synced();  // false if the image is left for the repair of images
 
@@ -59,12 +63,12 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   const net::ConnectionPtr source_;
   const std::string gang_;
   const Path directory_;
+  const bool has_image_ = !guest_->definition().has_libvirt();
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
   replication::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
-  ArrivalNote note_{directory_, guest_->name(), guest_->instance()};
   CondVar changed_;
 
   TaskGroup populating_;  // the guest's memory

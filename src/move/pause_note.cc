@@ -14,18 +14,22 @@ constexpr const char* kFile = "paused-since";
 void PauseNote::write(const Path& directory) const {
   try {
     replace_unsynced_file(directory / kFile,
-                          fmt::format("{} {}", move, began.time_since_epoch().count()));
+                          fmt::format("{} {} {}", move, began.time_since_epoch().count(), ended.time_since_epoch().count()));
   } catch (const std::exception& error) {
     spdlog::warn("noting a pause: {}", error.what());
   }
 }
 
-std::optional<PauseNote> PauseNote::take(const Path& directory) {
+std::optional<PauseNote> PauseNote::read(const Path& directory) {
   uint64_t move = 0;
-  Duration::rep began = 0;
-  if (!(std::ifstream(directory / kFile) >> move >> began)) return std::nullopt;
-  remove(directory);
-  return PauseNote{move, Time(Duration(began))};
+  Duration::rep began = 0, ended = 0;
+  if (!(std::ifstream(directory / kFile) >> move >> began >> ended)) return std::nullopt;
+  return PauseNote{move, Time(Duration(began)), Time(Duration(ended))};
+}
+
+void PauseNote::end(const Path& directory) {
+  const auto note = read(directory);
+  if (note && note->ended > now()) PauseNote{note->move, note->began, now()}.write(directory);
 }
 
 void PauseNote::remove(const Path& directory) {

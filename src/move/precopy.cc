@@ -35,11 +35,11 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
       policy_(parts.budget, guest_.bytes(), move),
       preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination) {}
 
-Task<> Precopy::begin() {
+Task<> Precopy::begin(std::string guest) {
   guest::Departure& departure = guest_.vmm().departure();
   proto::BeginMove begin;
   begin.set_id(move_);
-  begin.set_guest(guest_.name());
+  begin.set_guest(std::move(guest));
   begin.set_zero_chunks(
       transfer::write_bitmap(co_await compute().run([&] { return guest_.zero_chunks(); })));
   begin.set_offer(co_await blocking().run([&] { return departure.begin(); }));

@@ -28,7 +28,7 @@ class Precopy {
   Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
 
   // The steps, in order. The first has the destination start its instance.
-  Task<> begin();
+  Task<> begin(std::string guest);
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();

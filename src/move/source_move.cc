@@ -53,7 +53,7 @@ SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_gues
 Task<> SourceMove::open() {
   const proto::Gang gang = co_await host_.member.gang(order_.gang());
   const auto record =
-      co_await ledger_.retry_until_answered(ledger::open_request(order_, guest_->instance()));
+      co_await ask_to_open(order_);
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {
@@ -68,6 +68,12 @@ Task<> SourceMove::open() {
   core_transfers_ = host_.sent_log.open_move(order_);
   spdlog::debug("opened: {}", label_);
   advance(phase_, Phase::kOpening, Phase::kPrecopy);
+}
+
+Task<std::optional<proto::GuestRecord>> SourceMove::ask_to_open(const proto::MoveOrder& order) {
+  proto::ChangeGuest change = ledger::open_request(order, guest_->instance());
+  change.mutable_open()->MergeFrom(domain);
+  return ledger_.retry_until_answered(std::move(change));
 }
 
 Task<> SourceMove::transfer() {
@@ -142,7 +148,7 @@ Task<> SourceMove::check_instance() {
 
 Task<RunDecision> SourceMove::report_check() {
   advance(phase_, Phase::kChecked, Phase::kReported);
-  proto::ChangeGuest change = ledger::checked_request(guest_->name(), handover_.move(), check_);
+  proto::ChangeGuest change = ledger::checked_request(order_.guest(), handover_.move(), check_);
   *change.mutable_checked()->mutable_stats() = stats_;
   const auto record = co_await ledger_.retry_until_answered(change);
   if (record && record->uncommitted().move().has_stats()) co_return decision_;
@@ -172,7 +178,7 @@ Task<> SourceMove::send_pages_and_root() {
   co_await guest_->tracker().start(guest::PageTracker::End::kSource);
   if (guest_->tracker().failure()) forecast = co_await refuse_if_pause_cannot_fit();
   co_await connect(forecast);
-  co_await precopy_->begin();
+  co_await precopy_->begin(order_.guest());
   co_await precopy_->send_first_round();
   for (;;) {
     if (const auto why_not = co_await precopy_->converge()) throw fail(MoveRecord::PAUSE, *why_not);
@@ -319,6 +325,8 @@ void SourceMove::cancel(std::string reason) {
 
 bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
   if (phase_ != Phase::kPrecopy || failure_) return false;
+  // The successor's destination gets the definition that this move has saved.
+  if (redirect->order.domain_digest() != order_.domain_digest()) return false;
   redirect_ = std::move(redirect);
   cancel("it could not go on to " + redirect_->order.destination());  // unless the ledger agrees
   return true;
@@ -345,8 +353,7 @@ Task<> SourceMove::open_successor() {
   redirect_->quiet_stops = opened_->budget.quiet_stops();
   if (opened_->departing.is_paused()) co_return;
   if (!co_await let_pages_arrive(kRedirectPatience)) co_return;
-  const auto record = co_await ledger_.retry_until_answered(
-      ledger::open_request(redirect_->order, guest_->instance()));
+  const auto record = co_await ask_to_open(redirect_->order);
   was_redirected_ = record && record->move().id() == redirect_->order.id();
 }
 

@@ -37,6 +37,8 @@ class SourceMove {
   // false, and does nothing, unless the move is in its pre-copy.
   bool redirect(std::shared_ptr<Redirect> redirect);
 
+  // Optional. A domain's part of the request that opens the move, or its successor.
+  proto::ChangeGuest::OpenMove domain;
   // Optional. It is asked once the move is open, and returns why the guest must stay, if it must.
   std::function<Task<std::string>()> ask_for_veto;
   // Optional. It runs in the pause, just before the root is sent. If it throws, the move is
@@ -66,6 +68,7 @@ class SourceMove {
     DepartingGuest departing;
   };
 
+  Task<std::optional<proto::GuestRecord>> ask_to_open(const proto::MoveOrder& order);
   Task<> await_decision();
   Task<> report_stats();
   Task<> send_pages_and_root();

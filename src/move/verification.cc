@@ -29,6 +29,7 @@ proto::Verification bounded(const proto::Verification& verification) {
 }
 
 Task<bool> matches_root(guest::LocalGuest& instance, const proto::UncommittedMove& move) {
+  if (move.device_state_digest().size() != sizeof(page::Digest)) co_return false;
   const Semaphore::Permit permit = co_await instance.lock();
   const auto pages = guest::numbers_in({0, static_cast<PageNumber>(instance.pages())});
   co_await instance.rehash(pages, compute(), Priority::kNormal);

@@ -16,6 +16,7 @@ ImageBuilder::ImageBuilder(std::shared_ptr<Writer> writer, size_t pages)
 void ImageBuilder::set(PageNumber page, Location location) {
   locations_[page] = location;
   depths_[page] = 0;
+  if (!writes_maps_) return;
   if (location.frame() != last_frame_) frames_.insert((last_frame_ = location.frame()).bits);
   std::array<uint8_t, vault::kMapEntrySize> entry{};
   store_at(entry.data(), page);

@@ -12,6 +12,9 @@ class ImageBuilder {
  public:
   ImageBuilder(std::shared_ptr<Writer> writer, size_t pages);
 
+  // For pages that will make no image. They can still be read back and patched.
+  void write_no_maps() { writes_maps_ = false; }
+
   void set(PageNumber page, Location location);
   // How to store new content for a page, which differs in these blocks from what is set now.
   Patch patch_for(PageNumber page, page::BlockMask blocks) const;
@@ -44,6 +47,7 @@ class ImageBuilder {
   Extent last_frame_;                     // of those
   Extent manifest_frame_;
   std::string next_map_;  // its entries
+  bool writes_maps_ = true;
   proto::Manifest manifest_;
 };
 

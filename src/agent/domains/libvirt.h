@@ -9,23 +9,23 @@ namespace gangway::agent {
 // cannot take the threads that the disks need. Loop only.
 class Libvirt {
  public:
-  explicit Libvirt(std::unique_ptr<guest::DomainHost> host) : host_(std::move(host)) {}
+  explicit Libvirt(guest::DomainHost& host) : host_(host) {}
 
   template <typename Work>
   Task<std::invoke_result_t<Work, guest::DomainHost&>> run(Work work) {
     const Semaphore::Permit permit = co_await calls_.acquire();
-    co_return co_await blocking().run([&] { return work(*host_); });
+    co_return co_await blocking().run([&] { return work(host_); });
   }
 
   // For the calls that ask no libvirtd, and so must not wait for those that do.
   template <typename Work>
   Task<std::invoke_result_t<Work, guest::DomainHost&>> peek(Work work,
                                                             Priority priority = Priority::kNormal) {
-    co_return co_await blocking().run([&] { return work(*host_); }, priority);
+    co_return co_await blocking().run([&] { return work(host_); }, priority);
   }
 
  private:
-  const std::unique_ptr<guest::DomainHost> host_;
+  guest::DomainHost& host_;
   Semaphore calls_{4};
 };
 

@@ -1,0 +1,205 @@
+#include "agent/domains/domain_moves.h"
+
+#include "ledger/rules/domains.h"
+
+namespace gangway::agent {
+
+using guest::DomainHost;
+using ledger::Verdict;
+
+Task<Inventory::Claim> DomainMoves::claim_unfenced(std::string guest, std::string uuid) {
+  co_await try_await(settle_files(guest));
+  if (parts_.files.find(uuid) != nullptr)
+    throw Error(Error::kConflict, "{} has not yet settled the domain's last move", self_.host);
+  co_return co_await parts_.inventory.claim(uuid);
+}
+
+Task<> DomainMoves::fence(proto::MoveFile file) {
+  // A tool that manages /etc/libvirt may have removed the hook.
+  co_await parts_.libvirt.run([](DomainHost& host) { host.install_hook(); });
+  file.mutable_guest()->mutable_libvirt()->clear_needs();
+  co_await parts_.files.write(std::move(file));
+}
+
+// ---- The source
+
+Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order) {
+  Leaving leaving;
+  leaving.claim = co_await claim_unfenced(order.guest(), order.uuid());
+  leaving.found = co_await parts_.inventory.describe_to_leave(order.uuid());
+  proto::GuestDefinition& definition = leaving.found.definition;
+  if (!ledger::answers_to(definition, order.guest()))
+    throw Error(Error::kNotFound, "the domain has another name now");
+  definition.set_name(order.guest());
+  co_return leaving;
+}
+
+Task<std::string> DomainMoves::fence_source(const proto::MoveOrder& order, const Leaving& leaving,
+                                            InstanceId instance) {
+  const auto& [definition, saved, stamp] = leaving.found;
+  if (std::string reason = ledger::why_it_must_stay(definition); !reason.empty()) co_return reason;
+  // It may have a new disk, say, that the destination cannot reach.
+  if (definition.libvirt().digest() != order.domain_digest())
+    throw Error(Error::kConflict, "the domain has changed since its destination was chosen");
+  proto::MoveFile file;
+  file.set_move(order.id());
+  *file.mutable_guest() = definition;
+  file.set_instance(instance);
+  file.set_source(self_.host);
+  file.set_destination(order.destination());
+  file.set_drain(order.gang());
+  file.set_boot_id(self_.boot_id);
+  file.mutable_saved()->set_autostart(saved.autostart());
+  file.set_stamp(stamp.definition);
+  if (const auto error = co_await try_await(fence(file))) {
+    if (error->kind() == Error::kUnknown) throw Error(*error);
+    co_return fmt::format("its host cannot keep libvirt from starting it: {}", error->what());
+  }
+  if (file.saved().autostart())
+    co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(order.uuid(), false); });
+  co_return co_await parts_.hooks.before_move(std::move(file));
+}
+
+Task<> DomainMoves::check_unchanged(const Leaving& leaving) {
+  const auto look = [&](DomainHost& host) {
+    return host.stamp_of(leaving.found.definition.libvirt());
+  };
+  const DomainHost::Stamp stamp = co_await parts_.libvirt.peek(look, Priority::kUrgent);
+  if (stamp.definition != leaving.found.stamp.definition || stamp.autostart)
+    throw Error(Error::kConflict, "its definition was changed during its move");
+}
+
+// ---- The destination
+
+// Another host wrote the record, so its UUID does not show that a definition which is here already
+// is that guest's.
+Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& record) {
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
+  auto claim = co_await claim_unfenced(record.definition().name(), domain.uuid());
+  const std::string kept = co_await parts_.libvirt.run([&](DomainHost& host) {
+    const std::string unmet = host.check_needs({"vacant " + domain.uuid()}).at(0);
+    if (!unmet.empty()) throw Error(Error::kConflict, "{} {}", self_.host, unmet);
+    bool is_replaced = false;  // as this host's `replace-definitions` allows
+    for (const DomainHost::Listed& own : host.list()) {
+      if (own.uuid != domain.uuid() && own.name != domain.name()) continue;
+      is_replaced = own.uuid == domain.uuid() && own.motion == DomainHost::Motion::kShutOff;
+      if (!is_replaced) throw Error(Error::kConflict, "{} already has a domain {}", self_.host, own.name);
+    }
+    return is_replaced ? host.undefine(domain.uuid()) : "";
+  });
+  if (!kept.empty()) {
+    parts_.notices.add(record.definition().name(), "redefined",
+                       "it comes here with its own definition; this host's earlier one is in " + kept);
+  }
+  co_await parts_.guests.adopt_rest(domain.uuid());
+  if (const auto earlier = parts_.guests.domain(domain.uuid())) {
+    if (earlier->vmm().is_alive())
+      throw Error(Error::kConflict, "the destination already has an instance of that guest");
+    co_await parts_.guests.forget(earlier);
+  }
+  co_return claim;
+}
+
+Task<proto::MoveFile> DomainMoves::file_from(const proto::GuestRecord& record) {
+  const proto::MoveRecord& handed_over = record.uncommitted().move();
+  proto::MoveFile file;
+  file.set_move(record.has_move() ? record.move().id() : handed_over.id());
+  *file.mutable_guest() = record.definition();
+  file.set_source(record.has_move() ? record.owner() : handed_over.source());
+  file.set_destination(record.has_move() ? record.move().destination() : record.owner());
+  file.set_drain(record.has_move() ? record.move().gang() : handed_over.gang());
+  file.set_boot_id(record.owner() == self_.host ? record.boot_id() : self_.boot_id);
+  const uint64_t at_source = record.has_move() ? record.instance() : record.uncommitted().source_instance();
+  file.set_instance(file.source() == self_.host ? at_source : file.move());
+  file.mutable_guest()->mutable_libvirt()->set_sender(file.source());
+  *file.mutable_saved() = co_await parts_.ledger.unfenced().saved_domain(file.guest().name());
+  // Or it would arrive as a transient domain, and its source would undefine it.
+  if (file.saved().xml().empty())
+    throw Error(Error::kFailed, "the store's copy of its definition is missing or unreadable");
+  co_return file;
+}
+
+Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
+  const proto::MoveFile file = co_await file_from(record);
+  co_await fence(file);
+  co_await parts_.libvirt.run(
+      [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
+}
+
+// ---- Both
+
+std::set<std::string> DomainMoves::fenced_guests() const {
+  std::set<std::string> guests;
+  for (const auto& [uuid, file] : parts_.files.all()) guests.insert(file.guest().name());
+  return guests;
+}
+
+Task<bool> DomainMoves::settle_files(std::string guest) {
+  bool is_settled = true;
+  for (const auto& [uuid, file] : std::map(parts_.files.all())) {
+    if (file.guest().name() != guest) continue;
+    Settler settler(parts_, file);
+    bool is_gone = false;
+    const auto error = co_await try_await(settler.settle(), is_gone);
+    if (error && error->kind() == Error::kCorrupt) co_await parts_.files.read_again(uuid);
+    if (error) throw Error(*error);
+    is_settled &= is_gone;
+  }
+  co_return is_settled;
+}
+
+Task<bool> DomainMoves::settle(std::string guest) {
+  if (!co_await settle_files(guest)) co_return false;
+  const proto::HostAssignments assignments = co_await parts_.ledger.unfenced().assignments();
+  std::set<uint64_t> moves;
+  for (const auto& move : assignments.unsettled_moves()) {
+    if (move.guest() == guest) moves.insert(move.id());
+  }
+  for (const proto::GuestRecord& record : assignments.guests()) {
+    if (record.definition().has_libvirt() && record.definition().name() == guest)
+      moves.insert(record.first_instance());
+  }
+  for (const uint64_t move : moves) {
+    const auto record = co_await parts_.ledger.confirm(guest, MoveId{move});
+    // A file that cannot be read may be this move's, and the verdict must outlast it.
+    if (record && parts_.files.find(record->definition().libvirt().uuid()) == nullptr)
+      co_await end_move_without_file(*record);
+  }
+  co_return co_await settle_files(guest);
+}
+
+// The move ended before its file was written, or the file has been removed.
+Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
+  const std::string& guest = record.definition().name();
+  const MoveId move{record.first_instance()};
+  const Verdict verdict = ledger::verdict_of(record, self_.host, move);
+  const bool is_owner = record.owner() == self_.host;
+  // A destination may yet be asked to begin.
+  if (verdict == Verdict::kUnknown || (verdict == Verdict::kOpen && !is_owner)) co_return;
+  if (verdict == Verdict::kOpen || verdict == Verdict::kHandedOver) {
+    const proto::LibvirtDomain& domain = record.definition().libvirt();
+    const Path directory = parts_.guests.directory_of(
+        InstanceId{is_owner ? record.instance() : record.uncommitted().source_instance()});
+    const DomainHost::State state = co_await parts_.libvirt.run(
+        [&](DomainHost& host) { return host.state_of(domain, directory); });
+    // The file had been written by then. The record still has all that is needed for another.
+    const bool is_here = state.is_defined || state.motion != DomainHost::Motion::kShutOff;
+    if (verdict == Verdict::kOpen ? state.is_held : is_here)
+      co_return co_await fence(co_await file_from(record));
+  }
+  proto::ChangeGuest change = ledger::settled_request(guest, move);
+  if (verdict == Verdict::kOpen) {
+    change = ledger::abort_request(guest, move,
+                                   self_.host + " was no longer running its end of the move");
+  } else if (verdict == Verdict::kHandedOver && !is_owner) {
+    change = ledger::checked_request(guest, move, proto::MoveRecord::SKIPPED);
+  } else if (verdict == Verdict::kHandedOver) {
+    change = ledger::report_request(self_, guest, instance_made_by(move),
+                                    proto::ChangeGuest::Report::GIVEN_BACK);
+  }
+  const auto after = co_await parts_.ledger.ask(std::move(change));
+  if (after && after->decided_move() == move)
+    co_await parts_.ledger.ask(ledger::settled_request(guest, move));
+}
+
+}  // namespace gangway::agent

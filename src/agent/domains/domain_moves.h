@@ -1,0 +1,53 @@
+// What a domain's move needs of its hosts, beyond the move of any guest (agent/moves.h).
+//
+//   source                                         destination
+//   prepare_to_leave: describes the domain
+//   the move is opened
+//   fence_source: move file, no autostart          prepare_to_arrive: it has no such domain
+//                                                  libvirt's Prepare
+//                                                  fence_destination: move file, definition
+//   check_unchanged, in the pause                  the handover
+//   settle                                         settle
+#pragma once
+
+#include "agent/domains/settler.h"
+
+namespace gangway::agent {
+
+// Loop only. The caller holds the guest's lock.
+class DomainMoves {
+ public:
+  explicit DomainMoves(DomainParts& parts) : parts_(parts) {}
+
+  struct Leaving {
+    Inventory::Claim claim;
+    Inventory::Description found;  // under the order's name
+  };
+  Task<Leaving> prepare_to_leave(proto::MoveOrder order);
+  // Returns why the domain must stay, or an empty text. It throws if another attempt may succeed.
+  Task<std::string> fence_source(const proto::MoveOrder& order, const Leaving& leaving,
+                                 InstanceId instance);
+  // Throws if the destination's definition is out of date.
+  Task<> check_unchanged(const Leaving& leaving);
+
+  // `record` has the move.
+  Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
+  Task<> fence_destination(const proto::GuestRecord& record);
+
+  // Ends this host's part in the moves of that guest, as far as the ledger allows. Returns false if
+  // one waits for its other end. Throws Error::kCorrupt if one waits for an administrator.
+  Task<bool> settle(std::string guest);
+  Task<bool> settle_files(std::string guest);  // only the moves of which it has a file
+  std::set<std::string> fenced_guests() const;
+
+ private:
+  Task<Inventory::Claim> claim_unfenced(std::string guest, std::string uuid);
+  Task<> fence(proto::MoveFile file);
+  Task<proto::MoveFile> file_from(const proto::GuestRecord& record);
+  Task<> end_move_without_file(proto::GuestRecord record);
+
+  DomainParts& parts_;
+  const ledger::Self& self_ = parts_.ledger.self();
+};
+
+}  // namespace gangway::agent

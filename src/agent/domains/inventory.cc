@@ -1,0 +1,259 @@
+#include "agent/domains/inventory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+
+#include "base/names.h"
+#include "ledger/rules/domains.h"
+
+namespace gangway::agent {
+namespace {
+
+using guest::DomainHost;
+
+// For what has no event: a snapshot, a change of autostart, or a libvirtd that hangs.
+constexpr Duration kListInterval = 2s;
+// A domain's needs also depend on its storage. Its XML costs libvirtd far more than a list does.
+constexpr Duration kReadInterval = 1min;
+constexpr Duration kReadPatience = 1s;  // one slow domain must not hold up the whole answer
+constexpr Duration kWhileArriving = 500ms;  // the end of an incoming job has no event
+constexpr Duration kSilence = 1s;
+constexpr Duration kBetweenLooks = 20ms;  // events come in bursts
+
+proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
+  proto::LibvirtDomain domain;
+  domain.set_uuid(listed.uuid);
+  domain.set_name(listed.name);
+  return domain;
+}
+
+void set_name(proto::GuestDefinition& guest) {
+  const proto::LibvirtDomain& domain = guest.libvirt();
+  guest.set_name(is_name(domain.name()) ? domain.name() : ledger::unique_name(domain));
+}
+
+void set_digest(DomainHost::Description& found) {
+  constexpr size_t kRoomForDigestAndName = 96;
+  proto::LibvirtDomain& domain = *found.definition.mutable_libvirt();
+  if (found.definition.ByteSizeLong() + kRoomForDigestAndName > ledger::kMaxDefinitionBytes) {
+    domain.clear_needs();
+    domain.clear_seen();
+    domain.set_obstacle("it has too many files to list; shorten its disks' backing chains");
+  }
+  if (found.saved.ByteSizeLong() > ledger::kMaxSavedBytes)
+    domain.set_obstacle("its definition is too long for the store; shorten its metadata");
+  domain.set_digest(
+      page::hash_text(found.definition.SerializeAsString() + found.saved.SerializeAsString()));
+}
+
+// Whether a LocalGuest of the one would have the same size, and share its pages alike.
+bool is_tracked_alike(const proto::GuestDefinition& a, const proto::GuestDefinition& b) {
+  return a.memory_bytes() == b.memory_bytes() && a.tenant() == b.tenant() &&
+         a.isolated() == b.isolated() && a.libvirt().manager() == b.libvirt().manager();
+}
+
+}  // namespace
+
+Task<> Inventory::run(std::function<void(uint64_t)> publish) {
+  publish_ = std::move(publish);
+  co_await libvirt_.peek([this](DomainHost& host) {
+    host.watch([this](const std::string& uuid) {
+      asio::post(loop(), [this, uuid] { note_changed(uuid); });
+    });
+  });
+  for (bool failing = false;; co_await sleep(kBetweenLooks)) {
+    is_look_wanted_ = false;
+    const auto error = co_await try_await(look());
+    if (std::exchange(failing, error.has_value()) != failing)
+      error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
+const bool is_any_arriving = std::ranges::any_of(entries_, [&](const auto& entry) {
+return entry.second.listed.motion == Motion::kArriving && !claimed_.contains(entry.first); });
+    co_await changed_.until([&] { return is_look_wanted_; }, now() + (is_any_arriving ? kWhileArriving : kListInterval));
+  }
+}
+
+void Inventory::note_changed(const std::string& uuid) {
+  check_on_loop();
+  for (auto& [its_uuid, entry] : entries_) {
+    if (uuid.empty() || uuid == its_uuid) entry.next_reading = Time::min();
+  }
+  if (claimed_.contains(uuid)) return;  // libvirtd has enough to do in a pause
+  is_look_wanted_ = true;
+  changed_.notify();
+}
+
+Task<proto::Inventory> Inventory::look() {
+  co_await list();
+  std::set<std::string> due;
+  for (const auto& [uuid, entry] : entries_) {
+    const Motion motion = entry.listed.motion;
+    if (motion == Motion::kShutOff || motion == Motion::kArriving) continue;
+    const bool is_settling = entry.definition && files_.find(uuid) != nullptr;
+    if (now() >= entry.next_reading && !is_settling) due.insert(uuid);
+  }
+  for (const auto& instance : guests_.all()) {
+    const std::string& uuid = instance->definition().libvirt().uuid();
+    if (!uuid.empty() && files_.find(uuid) == nullptr && !instance->vmm().is_alive())
+      due.insert(uuid);
+  }
+  for (const std::string& uuid : due) {
+    if (!claimed_.contains(uuid) && reading_.insert(uuid).second)
+      spawn("reading a domain", read(uuid));
+  }
+  co_await changed_.until([&] { return reading_.empty(); }, now() + kReadPatience);
+  proto::Inventory inventory = current();
+  publish_(inventory.digest());
+  co_return inventory;
+}
+
+Task<> Inventory::list() {
+  const Semaphore::Permit permit = co_await listing_.acquire();
+  silent_since_ = std::min(silent_since_, now());
+  std::map<std::string, std::pair<DomainHost::Listed, DomainHost::Stamp>> found;
+  co_await libvirt_.run([&](DomainHost& host) {
+    for (const DomainHost::Listed& each : host.list())
+      found[each.uuid] = {each, host.stamp_of(names_of(each))};
+  });
+  silent_since_ = Time::max();
+  std::erase_if(entries_, [&](const auto& entry) { return !found.contains(entry.first); });
+  for (const auto& [uuid, each] : found) {
+    Entry& entry = entries_[uuid];
+    const auto& [listed, stamp] = each;
+    if (listed.motion == Motion::kShutOff || listed.motion == Motion::kArriving) entry = {};
+    entry.listed = listed;
+    if (stamp != entry.stamp) entry.next_reading = Time::min();
+  }
+}
+
+Task<> Inventory::read(std::string uuid) {
+  const Time began = now();
+  const auto steps = [&]() -> Task<> {
+    const Semaphore::Permit permit = co_await describing_.acquire();
+    // The Settler looks after the instance of a domain that has a move file.
+    const bool is_fenced = files_.find(uuid) != nullptr;
+    if (!is_fenced) co_await forget_if_ended(uuid);
+    const auto found = co_await describe(uuid);
+    if (found && !is_fenced) co_await track(found->definition);
+  };
+  const auto error = co_await try_await(steps());
+  if (const auto found = entries_.find(uuid); found != entries_.end()) {
+    Entry& entry = found->second;
+    const std::string text = error ? error->what() : "";
+    const bool is_repeated = std::exchange(entry.last_error, text) == text;
+    if (error && !is_repeated) spdlog::warn("the domain {}: {}", uuid, text);
+    if (error && is_repeated && entry.definition && !guests_.domain(uuid))
+      entry.definition->mutable_libvirt()->set_obstacle(text);
+    // An event may have come meanwhile.
+    is_look_wanted_ |= !error && entry.definition && entry.next_reading == Time::min();
+    if (error) entry.next_reading = Time::min();
+  }
+  reading_.erase(uuid);
+  changed_.notify();
+  if (now() - began >= kReadPatience) publish_(current().digest());
+}
+
+Task<std::optional<Inventory::Description>> Inventory::describe(std::string uuid) {
+  if (entries_.contains(uuid)) entries_[uuid].next_reading = now() + kReadInterval;
+  auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
+  if (found) {
+    // Its autostart is only cleared for the length of the move.
+    if (const proto::MoveFile* file = files_.find(uuid); file && file->saved().autostart())
+      found->saved.set_autostart(true);
+    set_name(found->definition);
+    set_digest(*found);
+  }
+  if (const auto entry = entries_.find(uuid); entry != entries_.end()) {
+    entry->second.definition = found ? std::optional(found->definition) : std::nullopt;
+    if (found) entry->second.stamp = found->stamp;
+    if (!found) entry->second.next_reading = Time::min();
+  }
+  co_return found;
+}
+
+Task<> Inventory::forget_if_ended(std::string uuid) {
+  co_await guests_.adopt_rest(uuid);
+  const auto instance = guests_.domain(uuid);
+  if (instance && !instance->vmm().is_alive()) co_await guests_.forget(instance);
+}
+
+Task<> Inventory::track(proto::GuestDefinition definition) {
+  auto instance = guests_.domain(definition.libvirt().uuid());
+  if (instance && !instance->vmm().is_held() && !is_tracked_alike(instance->definition(), definition))
+    co_await guests_.forget(std::exchange(instance, nullptr));
+  if (!instance)
+    instance = co_await guests_.create(definition, InstanceId{random_id()}, guest::Start::kFound);
+  if (instance->vmm().is_held()) {
+    // An administrator has removed its move file, and so has taken the decision on themselves.
+    const bool runs = motion_of(definition.libvirt().uuid()) == Motion::kRuns;
+    co_await libvirt_.run([&](DomainHost&) {
+      runs ? instance->vmm().resume() : instance->vmm().leave_to_administrator();
+    });
+    if (!runs) co_return;
+  }
+  // A manager's domain is only listed. Its tenant is not known, so it lends no pages.
+  if (definition.libvirt().manager().empty() && instance->pause() != guest::LocalGuest::Pause::kNone)
+    instance->note_running();
+}
+
+proto::Inventory Inventory::current() const {
+  proto::Inventory inventory;
+  for (const auto& [uuid, entry] : entries_) {
+    proto::Inventory::Domain& domain = *inventory.add_domains();
+    proto::GuestDefinition& definition = *domain.mutable_definition();
+    if (entry.definition) {
+      definition = *entry.definition;
+      domain.set_state(proto::Inventory::Domain::ACTIVE);
+      continue;
+    }
+    if (entry.listed.motion != Motion::kShutOff) {
+      domain.set_state(proto::Inventory::Domain::ARRIVING);
+      if (const auto instance = guests_.domain(uuid)) definition = instance->definition();
+    }
+    *definition.mutable_libvirt() = names_of(entry.listed);
+    set_name(definition);
+  }
+  for (const auto& [uuid, file] : files_.all()) {
+    if (claimed_.contains(uuid)) continue;
+    proto::Inventory::Fence& fence = *inventory.add_fences();
+    fence.set_move(file.move());
+    fence.set_guest(file.guest().name());
+    fence.set_uuid(uuid);
+    fence.set_source(file.source());
+    fence.set_destination(file.destination());
+  }
+  inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
+  return inventory;
+}
+
+std::optional<Inventory::Motion> Inventory::motion_of(const std::string& uuid) const {
+  if (now() - kSilence >= silent_since_) return std::nullopt;
+  const auto entry = entries_.find(uuid);
+  return entry != entries_.end() ? entry->second.listed.motion : Motion::kShutOff;
+}
+
+Task<Inventory::Claim> Inventory::claim(std::string uuid) {
+  if (!claimed_.insert(uuid).second)
+    throw Error(Error::kConflict, "this host is moving the same domain under another name");
+  Claim claim(nullptr, [this, uuid](void*) {
+    claimed_.erase(uuid);
+    note_changed(uuid);
+  });
+  co_await changed_.until([&] { return !reading_.contains(uuid); });
+  co_return claim;
+}
+
+Task<Inventory::Description> Inventory::describe_to_leave(std::string uuid) {
+  co_await forget_if_ended(uuid);
+  // QEMU frees an unplugged DIMM some time after libvirt has dropped it.
+  if (const auto instance = guests_.domain(uuid); instance && !instance->vmm().is_held()) {
+    if (co_await blocking().run([&] { return instance->vmm().has_other_memory(); }))
+      co_await guests_.forget(instance);
+  }
+  auto found = co_await describe(uuid);
+  if (!found) throw Error(Error::kNotFound, "the guest is not running on this host");
+  co_await track(found->definition);
+  co_return std::move(*found);
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,258 @@
+#include "agent/domains/settler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "move/destination_move.h"
+#include "move/recovery.h"
+
+namespace gangway::agent {
+
+using guest::DomainHost;
+using ledger::Verdict;
+using enum MoveStep;
+using Process = MoveFacts::Process;
+
+Task<bool> Settler::settle() {
+  if (move_ != 0) record_ = co_await parts_.ledger.confirm(name_, move_);
+  for (std::set<MoveFacts> seen;;) {
+    co_await gather_facts();
+    const MoveStep step = next_step(facts_);
+    if (!seen.insert(facts_).second)
+      throw Error(Error::kUnknown, "the end of its move has had no effect yet");
+    co_await take(step);
+    if (step == kRelease || step == kReleaseAndStart || step == kDiscard) co_return true;
+    const bool is_uncommitted = record_ && record_->has_uncommitted();
+    if ((step == kKeepSpare || step == kReportResumed) && is_uncommitted) co_return false;
+  }
+}
+
+Task<> Settler::gather_facts() {
+  const ledger::Self& self = parts_.ledger.self();
+  facts_ = {.is_source = file_.source() == self.host,
+            .has_rebooted = file_.boot_id() != self.boot_id,
+            .wants_autostart = file_.saved().autostart(),
+            .verdict = ledger::verdict_of(record_, self.host, move_)};
+  // These need nothing of libvirtd, which may be down.
+  if (facts_.verdict == Verdict::kUnknown || facts_.verdict == Verdict::kOpen) co_return;
+
+  co_await parts_.guests.adopt_rest(domain_.uuid());
+  instance_ = parts_.guests.domain(domain_.uuid());
+  // destroy() keeps libvirt from taking the guest's disks when it finds a held copy dead.
+  if (instance_ && !instance_->vmm().is_alive() && instance_->vmm().is_held())
+    co_await parts_.guests.destroy(std::exchange(instance_, nullptr));
+  const DomainHost::State state = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.state_of(domain_, directory_); });
+  using enum DomainHost::Motion;
+  facts_.process = state.motion == kShutOff    ? Process::kNone
+                   : state.motion == kArriving ? Process::kArriving
+                   : !state.is_held            ? Process::kFree
+                   : state.motion == kRuns     ? Process::kHeldButRuns
+                                               : Process::kHeld;
+  // run_dir may have been emptied.
+  if (!instance_ && (facts_.is_source ? state.is_held : facts_.process > Process::kArriving)) {
+    instance_ = co_await parts_.guests.create(file_.guest(), InstanceId{file_.instance()},
+                                              guest::Start::kFound);
+  }
+  if (instance_ && !instance_->vmm().is_alive() && facts_.process > Process::kArriving) {
+    co_await parts_.guests.forget(instance_);
+    throw Error(Error::kUnknown, "libvirt has not yet seen its QEMU end");
+  }
+  if (state.never_ran) facts_.arrival = MoveFacts::Arrival::kNeverRan;
+  if (instance_ && instance_->has_run_here()) facts_.arrival = MoveFacts::Arrival::kRan;
+  facts_.is_defined = state.is_defined;
+  facts_.autostart = state.autostart;
+
+  if (facts_.is_source || !facts_.wants_autostart || record_->owner() != self.host ||
+      facts_.verdict == Verdict::kHandedOver || facts_.process == Process::kArriving) {
+    co_return;
+  }
+  // Another host has chosen that size, and libvirt would start it without looking at the room.
+  const uint64_t bytes = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
+  facts_.wants_autostart = bytes <= file_.guest().memory_bytes() + parts_.guests.room();
+}
+
+Task<> Settler::take(MoveStep step) {
+  Libvirt& libvirt = parts_.libvirt;
+  switch (step) {
+    case kResume:
+      co_return co_await resume();
+    case kEndProcess:
+      co_return co_await end_process();
+    case kRestoreAutostart:
+      co_return co_await libvirt.run(
+          [&](DomainHost& host) { host.set_autostart(domain_.uuid(), true); });
+    case kUndefine:
+      co_return co_await undefine();
+    case kAbort:
+      record_ = co_await parts_.ledger.ask(ledger::abort_request(
+          name_, move_, parts_.ledger.self().host + " was no longer running its end of the move"));
+      co_return;
+    case kReportResumed:
+    case kReportDied:
+      if (facts_.process == Process::kFree) instance_->note_running();
+      co_await libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, file_.saved()); });
+      co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
+    case kReportNeverRan:
+      co_return co_await report(Report::NEVER_RAN);
+    case kGiveBack:
+      co_return co_await report(Report::GIVEN_BACK);
+    case kKeepSpare:
+      if (facts_.process != Process::kHeld && facts_.process != Process::kHeldButRuns)
+        instance_.reset();
+      if (instance_) co_await libvirt.run([&](DomainHost&) { instance_->vmm().keep_paused(); });
+      co_return co_await move::check_after_restart(parts_.ledger, *record_, instance_);
+    case kStayFenced:
+      throw why_fenced();
+    case kDiscard:
+      if (instance_) co_await parts_.guests.destroy(std::exchange(instance_, nullptr));
+      co_await libvirt.run([&](DomainHost& host) { host.discard_arrival(domain_, directory_); });
+      [[fallthrough]];
+    case kRelease:
+    case kReleaseAndStart:
+      co_return co_await release(step == kReleaseAndStart);
+  }
+}
+
+Task<> Settler::resume() {
+  if (!facts_.is_source && facts_.process == Process::kHeld) {
+    co_await resume_arrival();
+  } else {
+    co_await blocking().run([&] { instance_->vmm().resume(); }, Priority::kUrgent);
+  }
+  if (!refusal_.empty()) co_return;
+  if (!instance_->vmm().is_alive()) throw Error(Error::kFailed, "its QEMU has died as it was resumed");
+  move::PauseNote::end(directory_);
+  instance_->note_running();
+}
+
+// Others may have resumed it after Finish and suspended it again, while no daemon was here. libvirt
+// gives both pauses the same reason. So it is resumed only if its memory is still what was sent.
+Task<> Settler::resume_arrival() {
+  guest::Vmm& vmm = instance_->vmm();
+  const bool has_run =
+      co_await blocking().run([&] { return vmm.ran_since_arrival() == guest::Vmm::Ran::kYes; });
+  const bool is_untouched = !has_run && co_await move::matches_root(*instance_, record_->uncommitted());
+  if (is_untouched) {
+    refusal_ = co_await blocking().run([&] { return move::first_resume(vmm); }, Priority::kUrgent);
+    if (!refusal_.empty()) spdlog::warn("it goes back to its source: {}: guest={}", refusal_, name_);
+    co_return;
+  }
+  co_await blocking().run([&] {
+    vmm.stay_suspended();
+    vmm.resume();
+  });
+  if (has_run) co_return;
+  parts_.notices.add(name_, "kept",
+                     "it stays paused, since somebody may have resumed and suspended it after it "
+                     "had arrived. If nobody has, `virsh resume` it");
+}
+
+Task<> Settler::end_process() {
+  if (facts_.process == Process::kArriving) {
+    co_await parts_.libvirt.run([&](DomainHost& host) { host.end_arrival(domain_, directory_); });
+  } else if (facts_.is_source && facts_.verdict == Verdict::kLost) {
+    co_await end_spare_copy();
+  } else {
+    co_await parts_.guests.destroy(instance_);
+  }
+  if (facts_.process != Process::kFree) co_return;
+  parts_.notices.add(name_, "destroyed",
+                     fmt::format("it still ran here, but was given back to {}", record_->owner()));
+}
+
+// Commands for a moving domain wait for its job, which ends with the source's copy. They would then
+// succeed on the stopped domain, and never reach the guest. So the definition goes in the same
+// step, even one that was edited too late to follow the guest.
+Task<> Settler::end_spare_copy() {
+  const bool was_edited = co_await is_edited();
+  std::string kept;  // if this fails, the next step undefines it
+  const auto keep = [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); };
+  co_await try_await(parts_.libvirt.run(keep), kept);
+  instance_->vmm().set_undefines(!kept.empty());
+  co_await parts_.guests.destroy(instance_);
+  const DomainHost::State after = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.state_of(domain_, directory_); });
+  if (!after.is_defined) tell_undefined(kept, was_edited);
+}
+
+Task<> Settler::undefine() {
+  const bool was_edited = co_await is_edited();
+  const auto remove = [&](DomainHost& host) { return host.undefine(domain_.uuid()); };
+  tell_undefined(co_await parts_.libvirt.run(remove), was_edited);
+}
+
+Task<bool> Settler::is_edited() {
+  const auto stamp =
+      co_await parts_.libvirt.peek([&](DomainHost& host) { return host.stamp_of(domain_); });
+  co_return file_.has_stamp() && stamp.definition != file_.stamp();
+}
+
+void Settler::tell_undefined(const std::string& kept, bool is_edited) {
+  if (kept.empty()) return;
+  parts_.notices.add(name_, "undefined", "it has left this host; a copy is in " + kept);
+  if (!is_edited) return;
+  parts_.notices.add(name_, "kept",
+                     "its definition was changed here after its move's pause, and may be newer "
+                     "than the one that the guest has now; compare that with the copy in " + kept);
+}
+
+Task<> Settler::report(Report::What what) {
+  const auto pause = move::PauseNote::read(directory_);
+  record_ = co_await parts_.ledger.ask(
+      ledger::arrival_request(parts_.ledger.self(), name_, instance_made_by(move_), what,
+                              pause ? pause->length() : Duration(), refusal_),
+      ledger::Urgent::kSoon);
+}
+
+Task<> Settler::release(bool start) {
+  const bool has_won = facts_.verdict != Verdict::kLost;
+  // An earlier daemon may have died between undefining it and syncing that.
+  if (!has_won) co_await undefine();
+  if (facts_.is_source) {
+    const bool runs = has_won ? facts_.process != Process::kNone
+                              : record_->state() == proto::GuestRecord::RUNNING;
+    if (has_won && runs && instance_) {
+      instance_->note_running();
+      co_await move::report_outlasting_pause(parts_.ledger.unfenced(), *instance_, directory_);
+    }
+    const std::string host = runs ? record_->owner() : "";
+    co_await parts_.hooks.after_move(file_, host);
+  }
+  if (has_won && file_.saved().autostart() && !facts_.wants_autostart) {
+    parts_.notices.add(name_, "kept",
+                       "it has no autostart now, since its next boot would take more memory than "
+                       "this host has left");
+  }
+  co_await parts_.files.remove(domain_.uuid());
+  parts_.inventory.note_changed(domain_.uuid());
+  if (start) {
+    spdlog::info("starting it, as libvirt would have at boot: guest={}", name_);
+    const auto boot = [&](DomainHost& host) { host.start(domain_.uuid()); };
+    if (const auto error = co_await try_await(parts_.libvirt.run(boot)))
+      parts_.notices.add(name_, "kept", fmt::format("its autostart failed: {}", error->what()));
+  }
+  co_await parts_.ledger.ask(ledger::settled_request(name_, move_));
+}
+
+Error Settler::why_fenced() const {
+  const std::string path = parts_.files.path_of(domain_.uuid());
+  if (move_ == 0) {
+    return {Error::kCorrupt,
+            "its move file cannot be read, so libvirt does not start it. Find out whether another "
+            "host has the domain, undefine it here if so, and then remove {}",
+            path};
+  }
+  if (facts_.verdict == Verdict::kLost) {
+    return {Error::kCorrupt,
+            "it is active here, although its move gave it to {}. Stop it here, or stop it there "
+            "and remove {}",
+            record_->owner(), path};
+  }
+  return {Error::kCorrupt,
+          "the ledger does not know its move from {} to {}. Find out which of them has the domain, "
+          "and run `gangway vm settle {} --on HOST`",
+          file_.source(), file_.destination(), name_};
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "agent/domains/inventory.h"
+#include "agent/domains/move_hooks.h"
+#include "agent/domains/notices.h"
+#include "agent/domains/rules.h"
+
+namespace gangway::agent {
+
+// What the parts of a host with libvirt share. It lives as long as the loop runs.
+struct DomainParts {
+  ledger::FencedLedgerClient& ledger;
+  LocalGuests& guests;
+  Libvirt libvirt;
+  MoveFiles files;
+  MoveHooks hooks;
+  DomainNotices notices{ledger.unfenced()};
+  Inventory inventory{libvirt, files, guests};
+};
+
+// Carries out next_step() for one move file, until the file is gone or must wait. It is the only
+// path by which a move leaves a domain defined, undefined or started. Loop only. The caller holds
+// the guest's lock, so the move is not running.
+class Settler {
+ public:
+  Settler(DomainParts& parts, proto::MoveFile file) : parts_(parts), file_(std::move(file)) {}
+
+  // Returns false if the move waits for its other end. Throws Error::kCorrupt if it waits for an
+  // administrator.
+  Task<bool> settle();
+
+ private:
+  using Report = proto::ChangeGuest::Report;
+
+  Task<> gather_facts();
+  Task<> take(MoveStep step);
+  Task<> resume();
+  Task<> resume_arrival();
+  Task<> end_process();
+  Task<> end_spare_copy();
+  Task<> undefine();
+  Task<> report(Report::What what);
+  Task<> release(bool start);
+  Task<bool> is_edited();
+  void tell_undefined(const std::string& kept, bool is_edited);
+  Error why_fenced() const;
+
+  DomainParts& parts_;
+  const proto::MoveFile file_;
+  const std::string& name_ = file_.guest().name();
+  const proto::LibvirtDomain& domain_ = file_.guest().libvirt();
+  const MoveId move_{file_.move()};
+  const Path directory_ = parts_.guests.directory_of(InstanceId{file_.instance()});
+  std::optional<proto::GuestRecord> record_;
+  MoveFacts facts_;
+  std::shared_ptr<guest::LocalGuest> instance_;  // the move's, unless it has gone
+  std::string refusal_;                          // why an arrival could not be resumed
+};
+
+}  // namespace gangway::agent

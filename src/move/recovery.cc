@@ -1,0 +1,50 @@
+#include "move/recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "move/verification.h"
+
+namespace gangway::move {
+
+constexpr int kMaxPauseReports = 30;
+
+Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecord record,
+                           std::shared_ptr<guest::LocalGuest> paused) {
+  const std::string& guest = record.definition().name();
+  const proto::UncommittedMove& move = record.uncommitted();
+  if (move.move().source_check() != proto::MoveRecord::NO_CHECK) co_return;
+  const bool can_check = paused && move.device_state_digest().size() == sizeof(page::Digest);
+  proto::ChangeGuest change =
+      ledger::checked_request(guest, MoveId{move.move().id()},
+                              can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
+  const bool differs = can_check && !co_await matches_root(*paused, move);
+  if (differs && paused->vmm().departure().writes_after_saving()) {
+    // The tracking that could tell those harmless writes from others has ended with the daemon.
+    change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
+  } else if (differs) {
+    spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
+                  guest);
+    // A root does not tell how many pages differ.
+    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
+  }
+  co_await ledger.retry_until_answered(change);
+}
+
+Task<> report_outlasting_pause(ledger::Client& ledger, const guest::LocalGuest& instance,
+                               Path directory) {
+  const auto note = PauseNote::read(directory);
+  if (!note || note->move == move_that_made(instance.instance())) co_return;  // its arrival's
+  PauseNote::remove(directory);
+  proto::ReportMoveStats report;
+  report.set_id(note->move);
+  report.set_outlasting_pause_us(to_microseconds(note->length()));
+  // The first try holds the guest's next move up, and so the end of its drain.
+  if (!co_await try_await(ledger.send_stats(report))) co_return;
+  spawn("reporting a pause of " + instance.name(), [&ledger, report]() -> Task<> {
+    for (int tries = 0; tries < kMaxPauseReports; ++tries, co_await sleep(1s)) {
+      if (!co_await try_await(ledger.send_stats(report))) break;
+    }
+  });
+}
+
+}  // namespace gangway::move

@@ -57,7 +57,8 @@ class Agent {
   const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
                               domains_ ? &domains_->moves() : nullptr};
-  Moves moves_{move_host_, vault_, dedup_, guests_, reconciler_, domains_ ? &domains_->moves() : nullptr};
+  Moves moves_{move_host_, vault_,      dedup_,
+               guests_,    reconciler_, domains_ ? &domains_->moves() : nullptr};
 };
 
 }  // namespace gangway::agent

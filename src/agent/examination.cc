@@ -141,7 +141,8 @@ class Examination {
 
   Task<> check_libvirt() {
     if (parts_.domains != nullptr) co_return co_await parts_.domains->examine(answer_);
-    if (list_unmanaged_domains(parts_.settings.unmanaged_libvirt).inventory().domains().empty()) co_return;
+    if (list_unmanaged_domains(parts_.settings.unmanaged_libvirt).inventory().domains().empty())
+      co_return;
     add(problem("libvirt", "libvirt runs domains here, and a drain could not move them",
                 "Set guests.libvirt_uri = \"qemu:///system\", and restart gangwayd."));
   }

@@ -33,11 +33,13 @@ Task<> GuestReconciler::poll() {
   for (;;) {
     co_await sleep(kPollInterval);
     for (const auto& local_guest : guests_.running()) {
-      if (!local_guest->definition().has_libvirt() && !local_guest->vmm().is_alive()) reconcile_soon(local_guest->name());
+      if (!local_guest->definition().has_libvirt() && !local_guest->vmm().is_alive())
+        reconcile_soon(local_guest->name());
     }
     for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
     // A move file that an administrator has mended has another guest's name than before.
-    for (const std::string& guest : domains_ ? domains_->fenced_guests() : std::set<std::string>()) {
+    for (const std::string& guest :
+         domains_ ? domains_->fenced_guests() : std::set<std::string>()) {
       if (slots_[guest].expired()) reconcile_soon(guest);
     }
     if (std::exchange(has_missed_records_, false)) {
@@ -86,10 +88,11 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       unsettled_.insert(guest);
       error = co_await try_await(reconcile(guest));
       if (!error) unsettled_.erase(guest);
-for (const auto& instance : guests_.of(guest)) {
-if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
-co_await move::report_outlasting_pause(ledger_.unfenced(), *instance, guests_.directory_of(instance->instance()));
-}
+      for (const auto& instance : guests_.of(guest)) {
+        if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
+        co_await move::report_outlasting_pause(ledger_.unfenced(), *instance,
+                                               guests_.directory_of(instance->instance()));
+      }
     }
     // With no answer from the ledger, nothing new is known.
     const bool unmanaged = error && error->kind() == Error::kCorrupt;

@@ -14,13 +14,14 @@ namespace gangway::agent {
 class LocalGuests {
  public:
   // `libvirt` is null on a host without it.
-  LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes, guest::DomainHost* libvirt = nullptr);
+  LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes,
+              guest::DomainHost* libvirt = nullptr);
 
   // An instance that cannot be adopted may still be running. So nothing may be done about its guest
   // before adopt_rest() has returned, which throws Error::kCorrupt for as long as it fails.
   Task<> adopt_all();
   Task<> adopt_rest(std::string name_or_uuid);  // an emulated guest's name, or a domain's UUID
-  std::set<std::string> unadopted() const;  // the emulated guests
+  std::set<std::string> unadopted() const;      // the emulated guests
 
   // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
   // the instance only if `fill` has returned. `offer` is DomainHost::receive()'s.
@@ -31,8 +32,8 @@ class LocalGuests {
   Task<> destroy(std::shared_ptr<guest::LocalGuest> local_guest);
   Task<> forget(std::shared_ptr<guest::LocalGuest> local_guest);  // and leaves its process alone
 
-  // Records the last move in which an emulated guest's instance took part, for later daemons too. Until then,
-  // last_move() returns the instance's id.
+  // Records the last move in which an emulated guest's instance took part, for later daemons too.
+  // Until then, last_move() returns the instance's id.
   void note_move(const guest::LocalGuest& local_guest, MoveId move) const;
   uint64_t last_move(const guest::LocalGuest& local_guest) const;
   // These two record, of an emulated guest's instance, which guest of that name it belongs to, and
@@ -45,7 +46,8 @@ class LocalGuests {
   Task<> end_spare_namesakes(proto::GuestRecord record, ledger::FencedLedgerClient& ledger);
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
-  std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;  // not domains
+  std::vector<std::shared_ptr<guest::LocalGuest>> of(
+      const std::string& guest) const;     // not domains
   std::set<std::string> emulated() const;  // their names
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
   std::shared_ptr<guest::LocalGuest> domain(const std::string& uuid) const;  // null if none

@@ -114,7 +114,9 @@ Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& red
   if (domain) {
     *sender.domain.mutable_definition() = domain->found.definition;
     sender.domain.set_saved(domain->found.saved.SerializeAsString());
-    sender.ask_for_veto = [&] { return domains_->fence_source(order, *domain, instance->instance()); };
+    sender.ask_for_veto = [&] {
+      return domains_->fence_source(order, *domain, instance->instance());
+    };
     sender.before_root = [&] { return domains_->check_unchanged(*domain); };
   }
   co_await leave(sender, instance);
@@ -154,27 +156,30 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver = std::make_shared<move::DestinationMove>(
-        host_, session, local_guest, source, record->move(), guests_.directory_of(local_guest->instance()));
+    receiver =
+        std::make_shared<move::DestinationMove>(host_, session, local_guest, source, record->move(),
+                                                guests_.directory_of(local_guest->instance()));
   } catch (const Error&) {
     reconciler_.reconcile_soon(request.guest());
     throw;
   }
   const proto::MoveBegun begun = receiver->begin(request.zero_chunks());
   slot->move = {request.id(), std::bind_front(&move::DestinationMove::cancel, receiver)};
-  spawn("receiving " + request.guest(), [this, slot, lock, claim, local_guest, receiver]() -> Task<> {
-    const Semaphore::Permit pass = std::move(*lock);
-    const Inventory::Claim claimed = std::move(*claim);
-    co_await arrive(*receiver, local_guest);
-  });
+  spawn("receiving " + request.guest(),
+        [this, slot, lock, claim, local_guest, receiver]() -> Task<> {
+          const Semaphore::Permit pass = std::move(*lock);
+          const Inventory::Claim claimed = std::move(*claim);
+          co_await arrive(*receiver, local_guest);
+        });
   co_return begun;
 }
 
 Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std::string offer) {
   proto::GuestDefinition definition = record.definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record.owner());
-  Instance instance = co_await guests_.create(definition, instance_made_by(MoveId{record.move().id()}),
-                                              guest::Start::kEmpty, {}, std::move(offer));
+  Instance instance =
+      co_await guests_.create(definition, instance_made_by(MoveId{record.move().id()}),
+                              guest::Start::kEmpty, {}, std::move(offer));
   if (!definition.has_libvirt()) co_return instance;
   const auto error = co_await try_await(domains_->fence_destination(record));
   if (!error) co_return instance;
@@ -184,7 +189,8 @@ Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std
   const Error failure(error->kind(), "its destination cannot define it: {}", error->what());
   proto::ChangeGuest abort =
       ledger::abort_request(definition.name(), MoveId{record.move().id()}, failure.what());
-  if (error->kind() == Error::kNoRoom) abort.mutable_abort()->set_abort_cause(proto::MoveRecord::NO_ROOM);
+  if (error->kind() == Error::kNoRoom)
+    abort.mutable_abort()->set_abort_cause(proto::MoveRecord::NO_ROOM);
   co_await try_await(host_.ledger.ask(std::move(abort)));
   throw Error(failure);
 }

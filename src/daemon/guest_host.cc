@@ -34,18 +34,20 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));
   if (!host.metrics_address.empty()) monitoring.listen(host.metrics_address);
-  agent::Agent agent(network, {.control_hosts = host.control_hosts,
-                               .memory_bytes = host.memory_bytes,
-                               .data_dir = config.data_dir,
-                               .run_dir = host.run_dir,
-                               .boot_id = config.boot_id,
-                               .machine = read_machine_id(),
-                               .arrivals_log = host.arrivals_log,
-                               .guests = host.guests,
-.libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
-                               .unmanaged_libvirt = host.unmanaged_libvirt,
-                               .hooks = host.hooks,
-                               .cpu_limiter = &cpu_limiter()});
+  agent::Agent agent(
+      network,
+      {.control_hosts = host.control_hosts,
+       .memory_bytes = host.memory_bytes,
+       .data_dir = config.data_dir,
+       .run_dir = host.run_dir,
+       .boot_id = config.boot_id,
+       .machine = read_machine_id(),
+       .arrivals_log = host.arrivals_log,
+       .guests = host.guests,
+       .libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
+       .unmanaged_libvirt = host.unmanaged_libvirt,
+       .hooks = host.hooks,
+       .cpu_limiter = &cpu_limiter()});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);
@@ -59,8 +61,10 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
   if (host.guests.libvirt_uri.empty()) co_return;
   const agent::MoveFiles files(libvirt::open_host(host.guests)->moves_dir());
   if (!files.all().empty()) {
-    throw Error(Error::kConflict, "{} is moving, or may run on another host; start gangwayd, let it settle, and try again",
-                files.all().begin()->second.guest().name());
+    throw Error(
+        Error::kConflict,
+        "{} is moving, or may run on another host; start gangwayd, let it settle, and try again",
+        files.all().begin()->second.guest().name());
   }
   fmt::print("{0} has no unsettled move. Now run `gangway host forget {0}`.\n", config.name);
 }

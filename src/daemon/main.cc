@@ -94,7 +94,7 @@ int main(int argc, char** argv) {
       ->add_option("--abandon", options.abandon,
                    "Continue without this lost member, and without any decision that only it has")
       ->type_name("MEMBER");
-  app.add_subcommand("leave", "Give up this host's domains, before Gangway is removed from it")
+  app.add_subcommand("leave", "Check that no move is unsettled here, before Gangway is removed")
       ->callback([&] { options.leave = true; });
   app.footer("Stopping or restarting the daemon leaves its guests running.");
 

@@ -136,9 +136,9 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
 
   spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
   co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
-  co_await ledger_.retry_until_answered(
-      ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
-                              proto::ChangeGuest::Report::NEVER_RAN, now() - root_arrived_, why_not));
+  co_await ledger_.retry_until_answered(ledger::arrival_request(
+      ledger_.self(), guest_->name(), guest_->instance(), proto::ChangeGuest::Report::NEVER_RAN,
+      now() - root_arrived_, why_not));
   co_return ledger::RunDecision::kEnd;
 }
 

@@ -14,7 +14,8 @@ constexpr const char* kFile = "paused-since";
 void PauseNote::write(const Path& directory) const {
   try {
     replace_unsynced_file(directory / kFile,
-                          fmt::format("{} {} {}", move, began.time_since_epoch().count(), ended.time_since_epoch().count()));
+                          fmt::format("{} {} {}", move, began.time_since_epoch().count(),
+                                      ended.time_since_epoch().count()));
   } catch (const std::exception& error) {
     spdlog::warn("noting a pause: {}", error.what());
   }

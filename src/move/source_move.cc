@@ -52,8 +52,7 @@ SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_gues
 
 Task<> SourceMove::open() {
   const proto::Gang gang = co_await host_.member.gang(order_.gang());
-  const auto record =
-      co_await ask_to_open(order_);
+  const auto record = co_await ask_to_open(order_);
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {

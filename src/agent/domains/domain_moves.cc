@@ -83,13 +83,15 @@ Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& 
     for (const DomainHost::Listed& own : host.list()) {
       if (own.uuid != domain.uuid() && own.name != domain.name()) continue;
       is_replaced = own.uuid == domain.uuid() && own.motion == DomainHost::Motion::kShutOff;
-      if (!is_replaced) throw Error(Error::kConflict, "{} already has a domain {}", self_.host, own.name);
+      if (!is_replaced)
+        throw Error(Error::kConflict, "{} already has a domain {}", self_.host, own.name);
     }
     return is_replaced ? host.undefine(domain.uuid()) : "";
   });
   if (!kept.empty()) {
-    parts_.notices.add(record.definition().name(), "redefined",
-                       "it comes here with its own definition; this host's earlier one is in " + kept);
+    parts_.notices.add(
+        record.definition().name(), "redefined",
+        "it comes here with its own definition; this host's earlier one is in " + kept);
   }
   co_await parts_.guests.adopt_rest(domain.uuid());
   if (const auto earlier = parts_.guests.domain(domain.uuid())) {
@@ -109,7 +111,8 @@ Task<proto::MoveFile> DomainMoves::file_from(const proto::GuestRecord& record) {
   file.set_destination(record.has_move() ? record.move().destination() : record.owner());
   file.set_drain(record.has_move() ? record.move().gang() : handed_over.gang());
   file.set_boot_id(record.owner() == self_.host ? record.boot_id() : self_.boot_id);
-  const uint64_t at_source = record.has_move() ? record.instance() : record.uncommitted().source_instance();
+  const uint64_t at_source =
+      record.has_move() ? record.instance() : record.uncommitted().source_instance();
   file.set_instance(file.source() == self_.host ? at_source : file.move());
   file.mutable_guest()->mutable_libvirt()->set_sender(file.source());
   *file.mutable_saved() = co_await parts_.ledger.unfenced().saved_domain(file.guest().name());

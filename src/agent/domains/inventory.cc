@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "base/names.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::agent {
@@ -16,7 +15,7 @@ using guest::DomainHost;
 constexpr Duration kListInterval = 2s;
 // A domain's needs also depend on its storage. Its XML costs libvirtd far more than a list does.
 constexpr Duration kReadInterval = 1min;
-constexpr Duration kReadPatience = 1s;  // one slow domain must not hold up the whole answer
+constexpr Duration kReadPatience = 1s;      // one slow domain must not hold up the whole answer
 constexpr Duration kWhileArriving = 500ms;  // the end of an incoming job has no event
 constexpr Duration kSilence = 1s;
 constexpr Duration kBetweenLooks = 20ms;  // events come in bursts
@@ -26,11 +25,6 @@ proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
   domain.set_uuid(listed.uuid);
   domain.set_name(listed.name);
   return domain;
-}
-
-void set_name(proto::GuestDefinition& guest) {
-  const proto::LibvirtDomain& domain = guest.libvirt();
-  guest.set_name(is_name(domain.name()) ? domain.name() : ledger::unique_name(domain));
 }
 
 void set_digest(DomainHost::Description& found) {
@@ -67,9 +61,11 @@ Task<> Inventory::run(std::function<void(uint64_t)> publish) {
     const auto error = co_await try_await(look());
     if (std::exchange(failing, error.has_value()) != failing)
       error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
-const bool is_any_arriving = std::ranges::any_of(entries_, [&](const auto& entry) {
-return entry.second.listed.motion == Motion::kArriving && !claimed_.contains(entry.first); });
-    co_await changed_.until([&] { return is_look_wanted_; }, now() + (is_any_arriving ? kWhileArriving : kListInterval));
+    const bool is_any_arriving = std::ranges::any_of(entries_, [&](const auto& entry) {
+      return entry.second.listed.motion == Motion::kArriving && !claimed_.contains(entry.first);
+    });
+    co_await changed_.until([&] { return is_look_wanted_; },
+                            now() + (is_any_arriving ? kWhileArriving : kListInterval));
   }
 }
 
@@ -160,7 +156,7 @@ Task<std::optional<Inventory::Description>> Inventory::describe(std::string uuid
     // Its autostart is only cleared for the length of the move.
     if (const proto::MoveFile* file = files_.find(uuid); file && file->saved().autostart())
       found->saved.set_autostart(true);
-    set_name(found->definition);
+    found->definition.set_name(ledger::guest_name(found->definition.libvirt()));
     set_digest(*found);
   }
   if (const auto entry = entries_.find(uuid); entry != entries_.end()) {
@@ -179,7 +175,8 @@ Task<> Inventory::forget_if_ended(std::string uuid) {
 
 Task<> Inventory::track(proto::GuestDefinition definition) {
   auto instance = guests_.domain(definition.libvirt().uuid());
-  if (instance && !instance->vmm().is_held() && !is_tracked_alike(instance->definition(), definition))
+  if (instance && !instance->vmm().is_held() &&
+      !is_tracked_alike(instance->definition(), definition))
     co_await guests_.forget(std::exchange(instance, nullptr));
   if (!instance)
     instance = co_await guests_.create(definition, InstanceId{random_id()}, guest::Start::kFound);
@@ -192,7 +189,8 @@ Task<> Inventory::track(proto::GuestDefinition definition) {
     if (!runs) co_return;
   }
   // A manager's domain is only listed. Its tenant is not known, so it lends no pages.
-  if (definition.libvirt().manager().empty() && instance->pause() != guest::LocalGuest::Pause::kNone)
+  if (definition.libvirt().manager().empty() &&
+      instance->pause() != guest::LocalGuest::Pause::kNone)
     instance->note_running();
 }
 
@@ -211,7 +209,7 @@ proto::Inventory Inventory::current() const {
       if (const auto instance = guests_.domain(uuid)) definition = instance->definition();
     }
     *definition.mutable_libvirt() = names_of(entry.listed);
-    set_name(definition);
+    definition.set_name(ledger::guest_name(definition.libvirt()));
   }
   for (const auto& [uuid, file] : files_.all()) {
     if (claimed_.contains(uuid)) continue;

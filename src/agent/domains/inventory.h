@@ -7,8 +7,8 @@
 namespace gangway::agent {
 
 // Follows this host's libvirt: it lists the domains, and keeps a LocalGuest for each active one. It
-// never asks the ledger, and changes no domain. It looks after each of libvirt's events, and now and
-// then without one. It lives as long as the loop runs. Loop only.
+// never asks the ledger, and changes no domain. It looks after each of libvirt's events, and now
+// and then without one. It lives as long as the loop runs. Loop only.
 class Inventory {
  public:
   using Motion = guest::DomainHost::Motion;

@@ -58,9 +58,9 @@ Task<> MoveHooks::after_move(proto::MoveFile move, std::string host) {
   if (settings_.after_move.empty()) co_return;
   std::vector<std::string> environment = environment_of(move);
   environment.push_back("GANGWAY_HOST=" + host);
-  environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()   ? "stopped"
+  environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()            ? "stopped"
                                                           : host == move.source() ? "stayed"
-                                                                         : "moved"));
+                                                                                  : "moved"));
   const Semaphore::Permit permit = co_await running_.acquire();
   const CommandResult result = co_await blocking().run(
       [&] { return run_hook(settings_.after_move, environment, settings_.timeout); });

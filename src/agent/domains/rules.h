@@ -39,7 +39,6 @@ enum class MoveStep {
   kRestoreAutostart,
   kUndefine,  // and keep a copy
 
-
   // These change the ledger.
   kAbort,
   kReportResumed,  // after syncing what is needed to start the domain here
@@ -48,7 +47,7 @@ enum class MoveStep {
   kGiveBack,
 
   // These wait for the ledger to change.
-  kKeepSpare,  // paused, and checked against what was sent
+  kKeepSpare,   // paused, and checked against what was sent
   kStayFenced,  // for an administrator
 
   // These remove the move file.

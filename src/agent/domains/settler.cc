@@ -121,7 +121,8 @@ Task<> Settler::resume() {
     co_await blocking().run([&] { instance_->vmm().resume(); }, Priority::kUrgent);
   }
   if (!refusal_.empty()) co_return;
-  if (!instance_->vmm().is_alive()) throw Error(Error::kFailed, "its QEMU has died as it was resumed");
+  if (!instance_->vmm().is_alive())
+    throw Error(Error::kFailed, "its QEMU has died as it was resumed");
   move::PauseNote::end(directory_);
   instance_->note_running();
 }
@@ -132,10 +133,12 @@ Task<> Settler::resume_arrival() {
   guest::Vmm& vmm = instance_->vmm();
   const bool has_run =
       co_await blocking().run([&] { return vmm.ran_since_arrival() == guest::Vmm::Ran::kYes; });
-  const bool is_untouched = !has_run && co_await move::matches_root(*instance_, record_->uncommitted());
+  const bool is_untouched =
+      !has_run && co_await move::matches_root(*instance_, record_->uncommitted());
   if (is_untouched) {
     refusal_ = co_await blocking().run([&] { return move::first_resume(vmm); }, Priority::kUrgent);
-    if (!refusal_.empty()) spdlog::warn("it goes back to its source: {}: guest={}", refusal_, name_);
+    if (!refusal_.empty())
+      spdlog::warn("it goes back to its source: {}: guest={}", refusal_, name_);
     co_return;
   }
   co_await blocking().run([&] {
@@ -194,7 +197,8 @@ void Settler::tell_undefined(const std::string& kept, bool is_edited) {
   if (!is_edited) return;
   parts_.notices.add(name_, "kept",
                      "its definition was changed here after its move's pause, and may be newer "
-                     "than the one that the guest has now; compare that with the copy in " + kept);
+                     "than the one that the guest has now; compare that with the copy in " +
+                         kept);
 }
 
 Task<> Settler::report(Report::What what) {

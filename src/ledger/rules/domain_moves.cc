@@ -13,7 +13,6 @@ using proto::ChangeGuest;
 using proto::GuestRecord;
 using proto::MoveRecord;
 
-constexpr size_t kMaxSavedBytes = 32 * kKiB;
 // A move's record begins in epoch 1, and its handover makes that 2.
 constexpr uint64_t kDecidedEpoch = 3;
 

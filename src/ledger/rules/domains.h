@@ -9,12 +9,18 @@ namespace gangway::ledger {
 
 // Of a domain's GuestDefinition, which names each of its files up to three times.
 inline constexpr size_t kMaxDefinitionBytes = 24 * kKiB;
+inline constexpr size_t kMaxSavedBytes = 32 * kKiB;  // of a proto::SavedDomain
+
+// Only as libvirt prints it. libvirt reads other forms too, and hosts compare UUIDs as text.
+bool is_uuid(std::string_view text);
 
 // Throws Error::kInvalid unless a host's description of an active domain is well formed.
 void check_domain(const proto::GuestDefinition& guest);
 
 // The guest's name if the domain's own name is taken or is not plain.
 std::string unique_name(const proto::LibvirtDomain& domain);
+std::string guest_name(const proto::LibvirtDomain& domain);  // unless that is taken
+bool answers_to(const proto::GuestDefinition& guest, std::string_view name);  // a domain has both
 
 // The key of a guest's proto::SavedDomain, which no watch covers.
 std::string saved_domain_key(std::string_view guest);

@@ -1,180 +1,192 @@
+// next_step() over all of its inputs, whether or not they can arise.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
 #include "agent/domains/rules.h"
-
-#include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
-
-#include "base/names.h"
 
 namespace gangway::agent {
 namespace {
 
-const ledger::Self kSelf{"a", "boot"};
-constexpr char kMovedAway[] = "owner: 'b' instance: 2";
-constexpr char kAnotherLife[] = "owner: 'b' instance: 9 first_instance: 9";
+using ledger::Verdict;
+using enum MoveStep;
+using enum MoveFacts::Process;
+using enum MoveFacts::Arrival;
 
-// `changes` is null for none at all.
-template <typename Message>
-std::unique_ptr<Message> parse(const std::string& usual, const char* changes) {
-  if (changes == nullptr) return nullptr;
-  auto message = std::make_unique<Message>();
-  EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(usual + " " + changes, message.get()));
-  return message;
-}
-auto record(const char* changes) {
-  return parse<proto::GuestRecord>("owner: 'a' boot_id: 'boot' instance: 1 first_instance: 1",
-                                   changes);
-}
-auto note(const char* changes) {
-  return parse<proto::DomainNote>("first_instance: 1 instance: 1 boot_id: 'boot'", changes);
+std::string text_of(const MoveFacts& in) {
+  return fmt::format(
+      "source {}, rebooted {}, wants autostart {}, verdict {}, process {}, arrival {}, defined {}, "
+      "autostart {}: step {}",
+      in.is_source, in.has_rebooted, in.wants_autostart, static_cast<int>(in.verdict),
+      static_cast<int>(in.process), static_cast<int>(in.arrival), in.is_defined, in.autostart,
+      static_cast<int>(next_step(in)));
 }
 
-InstanceFate fate(DomainInstance instance, const char* in_record, const char* in_note = "") {
-  instance.id = InstanceId{1};
-  return fate_of_instance(instance, record(in_record).get(), note(in_note).get(), kSelf);
-}
-DefinitionFate idle_fate(const char* in_record, const char* in_note = "",
-                         IdleDefinition definition = {}) {
-  return fate_of_definition(definition, *note(in_note), record(in_record).get(), kSelf);
-}
-
-TEST(DomainInstances, FollowTheirMoves) {
-  EXPECT_EQ(fate({}, ""), InstanceFate::kLeave);
-  EXPECT_EQ(fate({.held = true}, "move { id: 2 }"), InstanceFate::kLeave);
-  EXPECT_EQ(fate({.held = true}, "owner: 'b' instance: 2 uncommitted { source_instance: 1 }"),
-            InstanceFate::kKeepPaused);
-  EXPECT_EQ(fate({.held = true}, kMovedAway), InstanceFate::kDestroy);
-  EXPECT_EQ(fate({.held = true}, kAnotherLife), InstanceFate::kDestroy);
+std::vector<MoveFacts> all_inputs() {
+  std::vector<MoveFacts> all;
+  for (const auto verdict : {Verdict::kUnknown, Verdict::kOpen, Verdict::kHandedOver, Verdict::kWon,
+                             Verdict::kWonShutOff, Verdict::kLost}) {
+    for (const auto process : {kNone, kArriving, kHeld, kHeldButRuns, kFree}) {
+      for (const auto arrival : {kNeverRan, kMayHaveRun, kRan}) {
+        for (int bits = 0; bits < 32; ++bits) {
+          const auto bit = [&](int number) { return (bits >> number & 1) != 0; };
+          all.push_back({bit(0), bit(1), bit(2), verdict, process, arrival, bit(3), bit(4)});
+        }
+      }
+    }
+  }
+  return all;
 }
 
-TEST(DomainInstances, ThatNeverLeftAreNotDestroyedForWantOfARecord) {
-  EXPECT_EQ(fate({.held = true, .has_stayed = true, .runs = true}, kAnotherLife),
-            InstanceFate::kRelease);
-  EXPECT_EQ(fate({.held = true, .has_stayed = true}, kAnotherLife), InstanceFate::kUnmanaged);
+// Each of these steps is taken for some input, and only for inputs that are `allowed`.
+void expect_only_if(const std::set<MoveStep>& steps, bool (*allowed)(const MoveFacts&)) {
+  std::set<MoveStep> taken;
+  for (const MoveFacts& in : all_inputs()) {
+    if (!steps.contains(next_step(in))) continue;
+    taken.insert(next_step(in));
+    ASSERT_TRUE(allowed(in)) << text_of(in);
+  }
+  EXPECT_EQ(taken, steps);
 }
 
-TEST(DomainInstances, AnAbortedArrivalIsDestroyed) {
-  EXPECT_EQ(fate({.held = true, .arrived = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
-  EXPECT_EQ(fate({.arrived = true}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);
+bool has_won(const MoveFacts& in) {
+  return in.verdict == Verdict::kWon || in.verdict == Verdict::kWonShutOff;
 }
 
-TEST(DomainInstances, OneThatHasLostItsNoteIsNotDestroyed) {
-  EXPECT_EQ(fate({}, kAnotherLife, nullptr), InstanceFate::kForget);
-  EXPECT_EQ(fate({}, kMovedAway, "instance: 0"), InstanceFate::kForget);
-  EXPECT_EQ(fate({.held = true}, kAnotherLife, nullptr), InstanceFate::kUnmanaged);
-  EXPECT_EQ(fate({.held = true}, kMovedAway, nullptr), InstanceFate::kUnmanaged);
-  EXPECT_EQ(fate({}, kMovedAway, "instance: 7"), InstanceFate::kForget);
+// All that may be true after the step. Nothing if the step waits, or removes the move file.
+std::vector<MoveFacts> after_step(const MoveFacts& in) {
+  std::vector<MoveFacts> out;
+  const auto may = [&]() -> MoveFacts& { return out.emplace_back(in); };
+  switch (next_step(in)) {
+    case kResume:
+      may().process = kFree;
+      may().process = kNone;
+      if (!in.is_source && in.verdict == Verdict::kHandedOver && in.process == kHeld)
+        may().arrival = kNeverRan;  // QEMU has refused
+      break;
+    case kEndProcess:
+      may().process = kNone;
+      if (in.process == kArriving) may().process = kHeld;  // Finish was quicker
+      break;
+    case kRestoreAutostart:
+      may().autostart = true;
+      break;
+    case kUndefine:
+      may().is_defined = false;
+      break;
+    case kAbort:
+      may().verdict = Verdict::kHandedOver;
+      may().verdict = in.is_source ? Verdict::kWon : Verdict::kLost;
+      break;
+    case kReportResumed:
+      may().verdict = Verdict::kWon;
+      break;
+    case kReportDied:
+      may().verdict = Verdict::kWonShutOff;
+      break;
+    case kReportNeverRan:
+    case kGiveBack:
+      may().verdict = Verdict::kLost;
+      break;
+    default:
+      break;
+  }
+  return out;
 }
 
-TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {
-  EXPECT_EQ(fate({}, kMovedAway), InstanceFate::kDestroy);  // its host was wrongly said to be off
-  EXPECT_EQ(fate({}, nullptr), InstanceFate::kForget);
-  EXPECT_EQ(fate({}, kAnotherLife), InstanceFate::kForget);
-  EXPECT_EQ(fate({}, "state: FAILED"), InstanceFate::kForget);
-  EXPECT_EQ(fate({}, "state: FOUND instance: 2"), InstanceFate::kForget);
-  EXPECT_EQ(fate({.managed = true}, kMovedAway, nullptr), InstanceFate::kForget);
-  EXPECT_EQ(fate({.alive = false}, ""), InstanceFate::kForget);
+TEST(NextStep, ResumesOnlyAHeldCopyOfTheOwner) {
+  expect_only_if({kResume}, [](const MoveFacts& in) {
+    const bool is_owner =
+        in.verdict == Verdict::kWon || (in.verdict == Verdict::kHandedOver && !in.is_source);
+    return in.process == kHeldButRuns ? is_owner || has_won(in) : in.process == kHeld && is_owner;
+  });
 }
 
-TEST(DomainInstances, APausedCopyIsNeverTakenForTheGuestsRestart) {
-  EXPECT_EQ(fate({.held = true}, "state: BOOTING instance: 3"), InstanceFate::kDestroy);
-  EXPECT_EQ(fate({.held = true}, "state: FAILED owner: 'b' instance: 2"), InstanceFate::kDestroy);
+TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
+  expect_only_if({kReleaseAndStart}, [](const MoveFacts& in) {
+    return has_won(in) && in.has_rebooted && in.autostart && in.process == kNone;
+  });
+  expect_only_if({kRestoreAutostart},
+                 [](const MoveFacts& in) { return has_won(in) && in.wants_autostart; });
 }
 
-TEST(DomainInstances, OneThatIsTakenUpAgainInItsPauseDoesNotStayPaused) {
-  EXPECT_EQ(fate({.held = true}, "state: FOUND instance: 2"), InstanceFate::kRelease);
+TEST(NextStep, EndsNoProcessThatMayBeTheGuest) {
+  expect_only_if({kEndProcess}, [](const MoveFacts& in) {
+    const bool is_held = in.process == kHeld || in.process == kHeldButRuns;
+    if (in.verdict == Verdict::kLost) return !in.has_rebooted && (is_held || !in.is_source);
+    if (in.verdict == Verdict::kWonShutOff && in.process == kHeld) return true;
+    return !in.is_source &&
+           (in.process == kArriving || (in.process == kHeld && in.arrival == kNeverRan));
+  });
 }
 
-TEST(DomainInstances, OneThatIsPausedForAMoveWaitsForAStoreThatKnowsIt) {
-  EXPECT_EQ(fate({.held = true}, nullptr), InstanceFate::kLeave);
+TEST(NextStep, RemovesOnlyTheDefinitionOfALoserThatHasStopped) {
+  expect_only_if({kUndefine, kDiscard}, [](const MoveFacts& in) {
+    return in.verdict == Verdict::kLost && in.process == kNone;
+  });
+  expect_only_if({kDiscard},
+                 [](const MoveFacts& in) { return !in.is_source && in.arrival == kNeverRan; });
 }
 
-TEST(DomainDefinitions, AreRemovedOnlyOnceTheGuestRunsElsewhere) {
-  const char* rebooted = "boot_id: 'earlier'";
-  EXPECT_EQ(idle_fate(rebooted, rebooted), DefinitionFate::kWait);
-  EXPECT_EQ(idle_fate("owner: 'b' state: BOOTING", rebooted), DefinitionFate::kWait);
-  EXPECT_EQ(idle_fate(kMovedAway, rebooted), DefinitionFate::kUndefine);
-  EXPECT_EQ(idle_fate(kMovedAway, "", {.active = true}), DefinitionFate::kWait);
-  EXPECT_EQ(idle_fate("owner: 'b' also_runs_on: 'a'", "", {.active = true}),
-            DefinitionFate::kRelease);
-  for (const char* since : {static_cast<const char*>(nullptr), kAnotherLife}) {
-    EXPECT_EQ(idle_fate(since, rebooted, {.is_leftover = true}), DefinitionFate::kUndefine);
+TEST(NextStep, LetsTheSourceHaveItBackOnlyOnceItsCopyHereIsGone) {
+  expect_only_if({kReportNeverRan, kGiveBack, kReportDied}, [](const MoveFacts& in) {
+    return !in.is_source && in.verdict == Verdict::kHandedOver && in.process == kNone;
+  });
+  expect_only_if({kReportNeverRan},
+                 [](const MoveFacts& in) { return in.arrival == kNeverRan && !in.has_rebooted; });
+  // In the same boot, others may have migrated it on.
+  expect_only_if({kGiveBack}, [](const MoveFacts& in) { return in.has_rebooted; });
+}
+
+TEST(NextStep, LetsTheSourceGiveUpOnlyWhatIsSafeHere) {
+  expect_only_if({kReportResumed}, [](const MoveFacts& in) {
+    return !in.is_source && (in.process == kFree || (in.arrival == kRan && !in.has_rebooted));
+  });
+  expect_only_if({kReportDied}, [](const MoveFacts& in) { return !in.has_rebooted; });
+}
+
+TEST(NextStep, TouchesNothingBeforeTheLedgerHasSpoken) {
+  for (const MoveFacts& in : all_inputs()) {
+    if (in.verdict == Verdict::kUnknown) ASSERT_EQ(next_step(in), kStayFenced) << text_of(in);
+    ASSERT_EQ(next_step(in) == kAbort, in.verdict == Verdict::kOpen) << text_of(in);
+    ASSERT_EQ(next_step(in) == kKeepSpare, in.is_source && in.verdict == Verdict::kHandedOver)
+        << text_of(in);
   }
 }
 
-TEST(DomainDefinitions, LoseTheirAutostartIfTheGuestMayRunElsewhere) {
-  EXPECT_EQ(idle_fate(nullptr), DefinitionFate::kDisarm);
-  EXPECT_EQ(idle_fate(kMovedAway, "", {.is_redefined = true}), DefinitionFate::kDisarm);
-  EXPECT_EQ(idle_fate(kAnotherLife), DefinitionFate::kDisarm);
-  EXPECT_EQ(idle_fate("owner: 'b' state: FAILED"), DefinitionFate::kDisarm);
-  EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true boot_id: 'earlier'"), DefinitionFate::kDisarm);
-}
-
-TEST(DomainDefinitions, KeepTheirAutostartIfOthersBroughtThemBackAndNoRecordHasThem) {
-  EXPECT_EQ(idle_fate(nullptr, "", {.is_leftover = true, .is_redefined = true}),
-            DefinitionFate::kRelease);
-}
-
-TEST(DomainDefinitions, ThatOthersStoppedAreLeftAsTheyAre) {
-  EXPECT_EQ(idle_fate(nullptr, "given_up: true"), DefinitionFate::kRelease);
-  EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true"), DefinitionFate::kRelease);
-  EXPECT_EQ(idle_fate(nullptr, "given_up: true boot_id: 'earlier'"), DefinitionFate::kAutostart);
-}
-
-TEST(DomainDefinitions, OfAStoppedDomainAreNoLeftovers) {
-  EXPECT_EQ(idle_fate(nullptr, "given_up: true", {.is_leftover = true}), DefinitionFate::kRelease);
-  EXPECT_EQ(idle_fate(nullptr, "given_up: true boot_id: 'earlier'", {.is_leftover = true}),
-            DefinitionFate::kDisarm);
-}
-
-TEST(DomainDefinitions, AreKeptByAHostThatWasRenamed) {
-  EXPECT_EQ(idle_fate("owner: 'its-old-name'"), DefinitionFate::kWait);
-}
-
-TEST(DomainDefinitions, AreTheNewestOnlyIfTheGuestHasRunNowhereElseSince) {
-  const auto is_newest = [](const char* in_note, const char* in_record) {
-    return has_newest_definition(note(in_note).get(), *record(in_record));
-  };
-  EXPECT_TRUE(is_newest("", "instance: 5 last_run: 1"));
-  EXPECT_TRUE(is_newest("", "instance: 5"));                         // an older release's record
-  EXPECT_TRUE(is_newest("instance: 4 last_run: 1", "last_run: 1"));  // after a start that failed
-  EXPECT_FALSE(is_newest("", "instance: 5 last_run: 2"));
-  EXPECT_TRUE(is_newest("", "instance: 5 owner: 'a' restart { home: 'a' }"));
-  EXPECT_FALSE(is_newest("", "instance: 5 owner: 'a' restart { home: 'b' }"));
-  EXPECT_FALSE(is_newest("instance: 0", ""));
-  EXPECT_FALSE(is_newest(nullptr, ""));
-}
-
-TEST(DomainNotes, ShowABootThatWasCutShortOnlyIfTheGuestHasNotRunSince) {
-  const auto shows = [](const char* in_note, const char* in_record) {
-    return was_booting(*note(in_note), *record(in_record));
-  };
-  EXPECT_TRUE(shows("instance: 0 last_run: 1", "instance: 5 last_run: 1"));
-  EXPECT_FALSE(shows("instance: 0 last_run: 1", "instance: 5 last_run: 2"));
-  EXPECT_FALSE(shows("instance: 0 last_run: 1", "first_instance: 9 last_run: 1"));
-  EXPECT_FALSE(shows("instance: 0", "instance: 5"));  // the spare of a lost note
-}
-
-TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
-  for (const std::string& name :
-       std::vector<std::string>{"web", "my vm #1", "-x", "...", "été", std::string(200, 'n')}) {
-    proto::LibvirtDomain domain;
-    domain.set_name(name);
-    domain.set_uuid("00000000-0000-0000-0000-000000000001");
-    const std::string first = unique_name(domain);
-    EXPECT_TRUE(is_name(first)) << first;
-    domain.set_uuid("00000000-0000-0000-0000-000000000002");
-    EXPECT_NE(unique_name(domain), first);
+void expect_good_end(const MoveFacts& in) {
+  const MoveStep last = next_step(in);
+  if (has_won(in)) {
+    EXPECT_TRUE(last == kRelease || last == kReleaseAndStart);
+    EXPECT_TRUE(in.process != kHeld && in.process != kHeldButRuns);
+    EXPECT_TRUE(in.autostart || !in.wants_autostart || !in.is_defined);
+    EXPECT_EQ(last == kReleaseAndStart, in.has_rebooted && in.autostart && in.process == kNone);
+  } else if (in.verdict == Verdict::kLost && in.process == kNone) {
+    EXPECT_TRUE(last == kDiscard || (last == kRelease && !in.is_defined));
+  } else if (in.verdict == Verdict::kLost) {
+    EXPECT_EQ(last, kStayFenced);
+    // It is not the move's own process.
+    EXPECT_TRUE(in.has_rebooted ||
+                (in.is_source && (in.process == kFree || in.process == kArriving)));
+  } else {
+    EXPECT_EQ(last, in.verdict == Verdict::kUnknown ? kStayFenced : kKeepSpare);
   }
 }
 
-TEST(IdleDefinitions, TheOnlyOneOfAGuestThatRunsElsewhereStaysGuarded) {
-  constexpr char kKept[] =
-      "owner: 'b' first_instance: 9 only_definition { host: 'a' first_instance: 1 }";
-  EXPECT_EQ(idle_fate(kKept), DefinitionFate::kKeep);
-  EXPECT_EQ(idle_fate(nullptr, "", {.has_lost_track = true}), DefinitionFate::kKeep);
-  EXPECT_EQ(idle_fate(kKept, "", {.active = true}), DefinitionFate::kWait);
-  EXPECT_EQ(idle_fate(kKept, "", {.exists = false}), DefinitionFate::kDisarm);
-  EXPECT_EQ(idle_fate(kKept, "first_instance: 2"), DefinitionFate::kDisarm);
+TEST(NextStep, EndsEveryChainWithAStartableWinnerAndAnUndefinedOrFencedLoser) {
+  constexpr int kLongestChain = 9;
+  const std::vector<MoveFacts> all = all_inputs();
+  std::set<MoveFacts> reached(all.begin(), all.end());
+  for (int steps = 0; !reached.empty(); ++steps) {
+    ASSERT_LT(steps, kLongestChain) << text_of(*reached.begin());
+    for (const MoveFacts& in : std::exchange(reached, {})) {
+      SCOPED_TRACE(text_of(in));
+      const std::vector<MoveFacts> next = after_step(in);
+      if (next.empty()) expect_good_end(in);
+      reached.insert(next.begin(), next.end());
+    }
+  }
 }
 
 }  // namespace

@@ -72,8 +72,12 @@ Task<> report_standstills(rack::Member& member, const LocalGuests& guests,
 }
 
 void list_running(const LocalGuests& guests, proto::LastWork::Running& into) {
-  for (const auto& instance : guests.running()) {
-    if (instance->vmm().is_alive()) into.add_instances(static_cast<uint32_t>(instance->instance()));
+  for (const auto& instance : guests.all()) {
+    // 0 stands for an instance that is not known to run, such as a spare copy that has been
+    // adopted.
+    const bool runs = instance->has_run_here() && !instance->retired();
+    if (instance->vmm().is_alive())
+      into.add_instances(runs ? static_cast<uint32_t>(instance->instance()) : 0);
   }
 }
 

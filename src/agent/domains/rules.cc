@@ -8,16 +8,16 @@ using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
 
-// The source keeps its copy and its definition until the destination has said one of four things.
+// The source keeps its copy and its definition until the destination has said one of three things.
+// A domain that may have run stays at the destination, even after a reboot. All that is needed to
+// start it was synced there before the handover, and may have been changed there since.
 MoveStep after_handover(const MoveFacts& facts) {
   if (facts.is_source) return kKeepSpare;
-  // Its firmware variables and TPM may not have reached the disk. If it runs nevertheless, somebody
-  // has started it past the fence, and the source must not start it too.
-  if (facts.has_rebooted && facts.process == kNone) return kGiveBack;
   if (facts.process == kArriving) return kEndProcess;
   if (facts.process == kFree) return kReportResumed;
   if (facts.process == kHeldButRuns) return kResume;
   if (facts.process == kHeld) return facts.arrival == kNeverRan ? kEndProcess : kResume;
+  if (facts.has_rebooted) return kReportDied;
   if (facts.arrival == kNeverRan) return kReportNeverRan;
   return facts.arrival == kRan ? kReportResumed : kReportDied;
 }

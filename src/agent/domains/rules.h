@@ -44,7 +44,6 @@ enum class MoveStep {
   kReportResumed,  // after syncing what is needed to start the domain here
   kReportDied,     // likewise
   kReportNeverRan,
-  kGiveBack,
 
   // These wait for the ledger to change.
   kKeepSpare,   // paused, and checked against what was sent

@@ -21,8 +21,8 @@ Task<bool> Settler::settle() {
       throw Error(Error::kUnknown, "the end of its move has had no effect yet");
     co_await take(step);
     if (step == kRelease || step == kReleaseAndStart || step == kDiscard) co_return true;
-    const bool is_uncommitted = record_ && record_->has_uncommitted();
-    if ((step == kKeepSpare || step == kReportResumed) && is_uncommitted) co_return false;
+    const bool has_reported = step == kKeepSpare || step == kReportResumed || step == kReportDied;
+    if (has_reported && record_ && record_->has_uncommitted()) co_return false;
   }
 }
 
@@ -95,8 +95,6 @@ Task<> Settler::take(MoveStep step) {
       co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
     case kReportNeverRan:
       co_return co_await report(Report::NEVER_RAN);
-    case kGiveBack:
-      co_return co_await report(Report::GIVEN_BACK);
     case kKeepSpare:
       if (facts_.process != Process::kHeld && facts_.process != Process::kHeldButRuns)
         instance_.reset();

@@ -86,7 +86,6 @@ std::vector<MoveFacts> after_step(const MoveFacts& in) {
       may().verdict = Verdict::kWonShutOff;
       break;
     case kReportNeverRan:
-    case kGiveBack:
       may().verdict = Verdict::kLost;
       break;
     default:
@@ -130,20 +129,17 @@ TEST(NextStep, RemovesOnlyTheDefinitionOfALoserThatHasStopped) {
 }
 
 TEST(NextStep, LetsTheSourceHaveItBackOnlyOnceItsCopyHereIsGone) {
-  expect_only_if({kReportNeverRan, kGiveBack, kReportDied}, [](const MoveFacts& in) {
+  expect_only_if({kReportNeverRan, kReportDied}, [](const MoveFacts& in) {
     return !in.is_source && in.verdict == Verdict::kHandedOver && in.process == kNone;
   });
   expect_only_if({kReportNeverRan},
                  [](const MoveFacts& in) { return in.arrival == kNeverRan && !in.has_rebooted; });
-  // In the same boot, others may have migrated it on.
-  expect_only_if({kGiveBack}, [](const MoveFacts& in) { return in.has_rebooted; });
 }
 
-TEST(NextStep, LetsTheSourceGiveUpOnlyWhatIsSafeHere) {
+TEST(NextStep, ReportsAnArrivalOnlyIfItHasRun) {
   expect_only_if({kReportResumed}, [](const MoveFacts& in) {
     return !in.is_source && (in.process == kFree || (in.arrival == kRan && !in.has_rebooted));
   });
-  expect_only_if({kReportDied}, [](const MoveFacts& in) { return !in.has_rebooted; });
 }
 
 TEST(NextStep, TouchesNothingBeforeTheLedgerHasSpoken) {

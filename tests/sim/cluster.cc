@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-
 #include "agent/agent.h"
 #include "ledger/server/service.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/guests.h"
+#include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
 
@@ -17,8 +16,6 @@ namespace {
 constexpr Duration kTimeout = 2s;
 
 auto& coordinators = *new std::map<const Process*, control::Coordinator*>;
-
-Path off_marker(const Machine& machine) { return machine.name + ".off"; }
 
 Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   net::Credentials credentials({});
@@ -30,9 +27,7 @@ Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   self.set_name(machine.name);
   ledger::Election election(ledger, self);
   control::Coordinator coordinator(network, ledger, election,
-                                   {.default_cap = default_cap,
-                                    .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"},
-                                    .rack = "outside"});
+                                   {.default_cap = default_cap, .rack = "outside"});
   coordinators[machine.daemon] = &coordinator;
   network.listen();
   ledger.cache.start();
@@ -49,7 +44,10 @@ Task<> run_guest_host(Machine& machine) {
                            .boot_id = machine.boot_id(),
                            .arrivals_log = machine.arrivals_log(),
                            .guests = {.host = machine.name}};
-  if (machine.has_libvirt) settings.guests.libvirt_uri = "simulated";
+  if (machine.has_libvirt) {
+    settings.guests.libvirt_uri = "simulated";
+    settings.libvirt = open_libvirt(machine);
+  }
   for (const Machine& other : world().machines) {
     if (other.rack.empty()) settings.control_hosts.push_back(other.name);
   }
@@ -79,6 +77,14 @@ void pursue(const std::shared_ptr<Errand>& errand) {
       if (errand->with == process) errand->with = nullptr;
     });
   });
+}
+
+// As a site's fencing does. It is too late once the machine is on again.
+Task<> fence(control::Coordinator& coordinator, const Machine& machine, int boot) {
+  if (machine.boots != boot) co_return;
+  api::ConfirmOff request;
+  request.set_host(machine.name);
+  co_await control::ClusterApi(coordinator).confirm_off(request, "fencing");
 }
 
 }  // namespace
@@ -112,13 +118,17 @@ void cut_power(Machine& machine) {
   end_guests_on(machine);
   drop_unsynced_writes(machine);
   std::filesystem::remove_all(machine.run_dir());
-  const std::ofstream marker(off_marker(machine));
+  if (machine.rack.empty()) return;
+  world().after(world().between(0s, 1s), nullptr, [&machine, boot = machine.boots] {
+    give_order([&machine, boot](control::Coordinator& coordinator) {
+      return fence(coordinator, machine, boot);
+    });
+  });
 }
 
 void restore_power(Machine& machine) {
   if (machine.out_until == Time::max() || std::exchange(machine.powered, true)) return;
   ++machine.boots;
-  std::filesystem::remove(off_marker(machine));
 }
 
 void ask_all_who_think_they_lead(const Order& order) {

@@ -7,7 +7,6 @@
 
 #include "guest/vmm.h"
 #include "page/digest.h"
-#include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 #include "support/plain_memory.h"
 
@@ -341,9 +340,6 @@ namespace gangway::guest {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view) {
-  if (definition.has_libvirt()) {
-    return sim::attach_domain(sim::machine_named(settings.host), definition, directory, how);
-  }
   const size_t size = definition.memory_bytes();
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   auto* process = new sim::GuestProcess{definition.name(),
@@ -360,9 +356,7 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   return std::make_unique<sim::Handle>(*process);
 }
 
-std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition& definition,
-                           const Path& directory) {
-  if (definition.has_libvirt()) return sim::adopt_domain(directory);
+std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition&, const Path& directory) {
   const auto found = sim::processes.find(directory);
   if (found == sim::processes.end() || !found->second->alive) return nullptr;
   sim::note(found->second->running ? "a running guest was adopted" : "a paused guest was adopted");

@@ -177,6 +177,29 @@ class Host : public guest::DomainHost {
     return unmet;
   }
 
+  std::unique_ptr<guest::Vmm> attach(const proto::GuestDefinition& guest,
+                                     const Path& directory) override {
+    Qemu* qemu = active_on(machine_, guest.libvirt().uuid());
+    if (qemu == nullptr) throw Error(Error::kNotFound, "the domain has stopped");
+    return std::make_unique<Instance>(*(attached[directory] = qemu));
+  }
+  std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& guest, const Path& directory,
+                                      std::string_view) override {
+    const std::string& uuid = guest.libvirt().uuid();
+    answering(machine_);
+    if (active_on(machine_, uuid) != nullptr || is_fenced(machine_, uuid))
+      throw Error(Error::kFailed, "libvirt will not take the domain in");
+    Qemu& qemu = qemus().emplace_back(uuid, &machine_, std::string(kMemoryBytes, '\0'));
+    qemu.arriving = qemu.never_ran = true;
+    return attach(guest, directory);
+  }
+  std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition&, const Path& directory) override {
+    Qemu* qemu = attached[directory];
+    if (qemu == nullptr || !qemu->alive) return nullptr;
+    if (qemu->hold) note("a held domain was adopted");
+    return std::make_unique<Instance>(*qemu);
+  }
+
   State state_of(const proto::LibvirtDomain& domain, const Path& directory) override {
     const Qemu* own = attached[directory];
     return {.motion = motion_of(active_on(machine_, domain.uuid())),
@@ -329,32 +352,8 @@ void autostart_domains(Machine& machine) {
   }
 }
 
-std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDefinition& guest,
-                                          const Path& directory, guest::Start how) {
-  const std::string& uuid = guest.libvirt().uuid();
-  Qemu* qemu = active_on(machine, uuid);
-  if (how == guest::Start::kEmpty) {
-    answering(machine);
-    if (qemu != nullptr || is_fenced(machine, uuid)) {
-      throw Error(Error::kFailed, "libvirt will not take the domain in");
-    }
-    qemu = &qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
-    qemu->arriving = qemu->never_ran = true;
-  }
-  if (qemu == nullptr) throw Error(Error::kNotFound, "the domain has stopped");
-  return std::make_unique<Instance>(*(attached[directory] = qemu));
-}
-
-std::unique_ptr<guest::Vmm> adopt_domain(const Path& directory) {
-  Qemu* qemu = attached[directory];
-  if (qemu == nullptr || !qemu->alive) return nullptr;
-  if (qemu->hold) note("a held domain was adopted");
-  return std::make_unique<Instance>(*qemu);
+std::unique_ptr<guest::DomainHost> open_libvirt(Machine& machine) {
+  return std::make_unique<Host>(machine);
 }
 
 }  // namespace gangway::sim
-
-std::unique_ptr<gangway::guest::DomainHost> gangway::guest::open_domain_host(
-    const Settings& settings) {
-  return std::make_unique<sim::Host>(sim::machine_named(settings.host));
-}

@@ -1,7 +1,7 @@
 // Each machine's libvirt and its QEMUs, with an observer of them that no daemon can mislead.
 #pragma once
 
-#include "guest/vmm.h"
+#include "guest/domain_host.h"
 #include "sim/world.h"
 
 namespace gangway::sim {
@@ -74,8 +74,6 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused; it che
 void run_domain(Qemu& qemu);                                   // likewise
 void autostart_domains(Machine& machine);
 
-std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDefinition& guest,
-                                          const Path& directory, guest::Start how);
-std::unique_ptr<guest::Vmm> adopt_domain(const Path& directory);
+std::unique_ptr<guest::DomainHost> open_libvirt(Machine& machine);
 
 }  // namespace gangway::sim

@@ -13,7 +13,7 @@ Error unknown_kind(const proto::GuestDefinition& definition) {
 }  // namespace
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path& directory, Start how, std::string_view offer) {
+                           const Path& directory, Start how, std::string_view) {
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);
 }

@@ -3,7 +3,7 @@
 #include "support/qemu_stream.h"
 
 #include "fuzz/fuzzer.h"
-#include "guest/libvirt/migration/stream.h"
+#include "libvirt/qemu/stream.h"
 
 namespace gangway::fuzz {
 
@@ -17,11 +17,11 @@ std::vector<std::string> seeds() {
 void try_input(Bytes input) {
   if (input.empty()) return;
   const size_t piece = input[0] + 1;
-  guest::libvirt::StreamFilter filter(QemuStream::kMemoryBytes);
+  libvirt::StreamFilter filter(QemuStream::kMemoryBytes);
   for (size_t at = 1; at < input.size(); at += piece) filter.feed(as_text(input).substr(at, piece));
   // Whatever is accepted gives a stream that is well formed, and has nothing more to leave out.
   const std::string result = filter.result();
-  guest::libvirt::StreamFilter again(QemuStream::kMemoryBytes);
+  libvirt::StreamFilter again(QemuStream::kMemoryBytes);
   try {
     again.feed(result);
     GANGWAY_CHECK(again.result() == result);

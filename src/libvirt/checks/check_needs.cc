@@ -1,0 +1,75 @@
+#include "libvirt/checks/check_needs.h"
+
+#include <map>
+#include <sstream>
+
+#include "base/file.h"
+#include "libvirt/checks/needs.h"
+#include "libvirt/storage/identity.h"
+#include "libvirt/storage/mounts.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// A directory of the root file system stands for itself, since it may be a link to a mount.
+std::string storage_of(const Path& place, const Mounts& mounts) {
+  const Path point = mounts.point_above(place);
+  return point.empty() ? place : point;
+}
+
+// Any host can have these needs asked. So the answer about a path that no domain could use must not
+// depend on what is there.
+std::string why_unmet(Needs& host, const std::string& need, const Allowed& allowed) {
+  std::istringstream words(need);
+  std::string kind, first, path;
+  words >> kind;
+  if (kind == "copy" || kind == "storage") {
+    words >> first;
+  } else if (kind != "file") {
+    return host.why_unmet(need);
+  }
+  std::getline(words.ignore(), path, '\0');
+  if (is_open_to_domains(path, allowed)) return host.why_unmet(need);
+  if (kind != "storage") return why_forbidden("read " + path, allowed);
+  if (storage_identity(path) == first) return "";  // no stranger can guess that of a local disk
+  return is_local_storage(first)
+             ? fmt::format("cannot reach its disk: it has no {0}, or {0} is not shared", path)
+             : fmt::format("has no {} on the storage where its disk is", path);
+}
+
+}  // namespace
+
+std::vector<std::string> check_needs(Connection& connection, const std::vector<std::string>& needs,
+                                     const Allowed& allowed) {
+  const Mounts mounts;
+  std::map<std::string, std::map<size_t, std::string>> by_storage{
+      {"", {}}};  // libvirtd comes first
+  for (size_t i = 0; i < needs.size(); ++i) {
+    by_storage[storage_of(Needs::place_of(needs[i]), mounts)][i] = needs[i];
+  }
+  std::vector<std::string> unmet(needs.size());
+  for (const auto& [storage, some] : by_storage) {
+    const auto check_some = [answers = some, allowed](virConnectPtr to) {
+      Needs host(to, allowed);
+      auto found = answers;
+      for (auto& [index, text] : found) text = why_unmet(host, text, allowed);
+      if (virConnectIsAlive(to) != 1) throw last_error();
+      return found;
+    };
+    try {
+      const auto found =
+          connection.call("checking what domains need", "needs" + storage, check_some);
+      for (const auto& [index, reason] : found) unmet[index] = reason;
+    } catch (const Error& error) {
+      if (storage.empty() || error.kind() != Error::kUnknown) throw;
+      connection.call("checking what domains need", "needs", [](virConnectPtr to) {
+        take(virConnectGetHostname(to));  // or else libvirtd is at fault
+      });
+      for (const auto& [index, need] : some)
+        unmet[index] = fmt::format("gets no answer from its storage at {}", storage);
+    }
+  }
+  return unmet;
+}
+
+}  // namespace gangway::libvirt

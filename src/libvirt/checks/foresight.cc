@@ -1,0 +1,180 @@
+#include "libvirt/checks/foresight.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <mutex>
+#include <sstream>
+
+#include "libvirt/storage/content.h"
+#include "page/digest.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr size_t kMaxRecordBytes = 6 * kKiB;  // the ledger takes more, but every host is sent these
+constexpr size_t kLeastRoom = 2 * kKiB;
+constexpr size_t kLastRoom = 16 * kKiB;  // well short of what the ledger refuses
+constexpr size_t kBytesBesideNeed = 4;
+constexpr uint64_t kStartBytes = 4 * kMiB;  // of a sample
+constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
+
+// Every host is asked, so none reads all of a large image. An image's start has its tables, and its
+// file systems' ids and times. Empty if the file cannot be read.
+std::string sample_of(const Path& path) {
+  constexpr uint64_t kBlockBytes = 16 * kKiB, kBlocks = 64;
+  constexpr size_t kMaxKept = 4096;
+  static std::mutex mutex;
+  static auto& known = *new std::map<std::string, std::string>;
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return "";
+  const uint64_t size = status.st_size;
+  const std::string version = fmt::format("{} {} {} {}.{}", status.st_dev, status.st_ino, size,
+                                          status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  if (const std::lock_guard lock(mutex); known.contains(version)) return known[version];
+
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
+  if (!file) return "";
+  std::string sample;
+  const auto add = [&](uint64_t at, uint64_t bytes) {
+    const Buffer block(bytes);
+    sample += as_text(block.span().first(file.read_at(at, block.span())));
+  };
+  try {
+    add(0, kStartBytes);
+    for (uint64_t i = 1; size > kStartBytes && i <= kBlocks; ++i)
+      add((size - kBlockBytes) * i / kBlocks, kBlockBytes);
+  } catch (const Error&) {
+    return "";
+  }
+  const std::string digest = fmt::format("{:x}", page::hash_text(sample));
+  const std::lock_guard lock(mutex);
+  if (known.size() >= kMaxKept) known.clear();
+  return known[version] = digest;
+}
+
+// The files that this host's domains have named in a need. Its own guests.allow may lack them.
+class Originals {
+ public:
+  static Originals& all() {
+    static auto* originals = new Originals;
+    return *originals;
+  }
+  void add(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    if (paths_.size() < kMaxPaths) paths_.insert(path);
+  }
+  bool has(const Path& path) {
+    const std::lock_guard lock(mutex_);
+    return paths_.contains(path);
+  }
+
+ private:
+  static constexpr size_t kMaxPaths = 65536;
+  std::mutex mutex_;
+  std::set<Path> paths_;
+};
+
+std::string tell_digest(const Path& path) {
+  const std::optional<std::string> digest = poll_digest(path);
+  if (!digest) return "?";
+  return digest->empty() ? "!" : "=" + absl::BytesToHexString(*digest);
+}
+
+// `name` is a path or POOL/VOLUME. Empty if that is no file of this host.
+Path file_named(virConnectPtr connection, const std::string& name) {
+  if (name.starts_with('/')) return name;
+  try {
+    pugi::xml_document document;
+    const Path path = path_of_volume(connection, add_volume_source(document, name));
+    return path.is_absolute() ? path : Path();
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+}  // namespace
+
+void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
+                   proto::LibvirtDomain& domain) {
+  std::set<std::string> needs;
+  for (const pugi::xml_node xml : {offered, definition}) {
+    // Even its backing file may be the disk of its own older definition there.
+    for (const std::string& use : uses_of(connection, xml))
+      needs.insert(fmt::format("alone {} {}", mark_of(domain.uuid()), use));
+    for (const Path& path : system_media_of(connection, xml))
+      needs.insert("medium " + path.string());
+  }
+  // A disk on shared storage that this domain only reads may be one that another writes.
+  for (const auto& found :
+       offered.select_nodes("(devices/disk[readonly]|devices/disk//backingStore)"
+                            "/source[@file or @volume]")) {
+    const pugi::xml_node source = found.node();
+    const std::string name =
+        source.attribute("file") ? source.attribute("file").value() : name_of_volume(source);
+    const Path path = file_named(connection, name);
+    if (is_on_network(source, path)) continue;
+    const bool is_base = !!source.select_node("parent::backingStore");
+    const std::string identity = storage_identity(path).value_or("gone");
+    if (!is_base && !is_local_storage(identity)) continue;
+    if (const std::string sample = sample_of(path); !sample.empty()) {
+      needs.insert(fmt::format("content {}/{} {}", identity, sample, name));
+      Originals::all().add(name);
+    }
+  }
+  size_t bytes = domain.ByteSizeLong();
+  for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;
+  if (bytes >= kMaxRecordBytes) {
+    const std::string alone = fmt::format("alone {} ", mark_of(domain.uuid()));
+    for (const std::string& need : domain.needs()) {
+      if (need.starts_with("write ")) needs.erase(alone + need);
+    }
+    domain.add_needs(alone + "*");
+  }
+  // The rest has some room even in a large record, since few of many disks have a base image.
+  const size_t limit = std::clamp(domain.ByteSizeLong() + kLeastRoom, kMaxRecordBytes, kLastRoom);
+  for (const std::string& need : needs) {
+    if (domain.ByteSizeLong() + need.size() < limit) domain.add_needs(need);
+  }
+}
+
+// Any host can have these asked. So they tell nothing of a file that no domain may use, which
+// another need names anyway.
+std::optional<std::string> foresee(virConnectPtr connection, const std::string& need,
+                                   Neighbours& neighbours, const Allowed& allowed) {
+  std::istringstream words(need);
+  std::string kind, first, rest;
+  words >> kind;
+  if (kind != "medium") words >> first;
+  std::getline(words.ignore(), rest, '\0');
+  const auto may_read = [&](const std::string& path) {
+    return why_forbidden("read " + path, allowed).empty();
+  };
+  if (kind == "medium") return why_no_medium(rest, allowed);
+  if (kind == "original")
+    return Originals::all().has(rest) ? tell_digest(file_named(connection, rest)) : "";
+  if (kind == "content" || kind == "duplicate") {
+    // The file itself will do, even if a block job has written to it since the sample.
+    const Path theirs = first;
+    const Path file = file_named(connection, rest);
+    if (file.empty() || !may_read(file) || storage_identity(file) == theirs.parent_path().string())
+      return "";
+    const std::string own = sample_of(file);
+    if (kind == "duplicate") {
+      std::error_code ignored;
+      const bool is_in_doubt =
+          own == theirs.filename() && std::filesystem::file_size(file, ignored) > kStartBytes;
+      return is_in_doubt ? tell_digest(file) : "";
+    }
+    if (own.empty() || own == theirs.filename()) return "";
+    return fmt::format("has another base image or medium at {}, with other content", rest);
+  }
+  if (kind != "alone") return std::nullopt;
+  const Path path = rest.substr(rest.find(' ') + 1);
+  if (!may_read(path) && path.parent_path() != kVariables) return "";
+  const std::string reason = neighbours.why_taken(rest, allowed, first);
+  return reason.empty() ? "" : "refuses it: " + reason;
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,97 @@
+#include "libvirt/checks/left_state.h"
+
+#include <fcntl.h>
+#include <libvirt/virterror.h>
+#include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include "libvirt/checks/neighbours.h"
+#include "libvirt/storage/tpm.h"
+
+namespace gangway::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kAside[] = "/var/lib/libvirt/gangway/left";
+constexpr char kAsideOnItsDisk[] = ".gangway-left";
+
+std::vector<Path> find_state(const std::string& uuid, const std::string& name) {
+  const std::string variables = fmt::format("/var/lib/libvirt/qemu/nvram/{}_VARS.", name);
+  std::vector<Path> found{variables + "fd", variables + "qcow2", Path(kTpms) / uuid};
+  std::error_code ignored;
+  std::erase_if(found, [&](const Path& path) { return !fs::exists(path, ignored); });
+  return found;
+}
+
+// A file system that Gangway does not know may well be shared, and the guest may be using the file.
+bool is_on_own_disk(const Path& path) {
+  constexpr long kZfs = 0x2fc12fc1;
+  static const std::set<long> kLocal{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,    kZfs,
+                                     F2FS_SUPER_MAGIC, TMPFS_MAGIC,     OVERLAYFS_SUPER_MAGIC};
+  struct statfs system{};
+  return ::statfs(path.c_str(), &system) == 0 && kLocal.contains(system.f_type);
+}
+
+// This host may be serving it to the host that runs the guest.
+bool is_locked(const Path& path) {
+  if (fs::is_directory(fs::symlink_status(path))) {
+    return std::ranges::any_of(fs::directory_iterator(path),
+                               [](const Path& entry) { return is_locked(entry); });
+  }
+  const File file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return file && ::fcntl(file.descriptor(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+void move_aside(const Path& path) {
+  const std::string name = fmt::format("{}-{}", unix_ms(), path.filename().string());
+  fs::create_directories(kAside);
+  fs::permissions(Path(kAside).parent_path(), fs::perms::owner_all);
+  Path kept = Path(kAside) / name;
+  if (::rename(path.c_str(), kept.c_str()) != 0) {
+    if (errno != EXDEV) throw system_error("setting aside " + path.string());
+    kept = path.parent_path() / kAsideOnItsDisk / name;
+    ::mkdir(kept.parent_path().c_str(), 0700);
+    if (::rename(path.c_str(), kept.c_str()) != 0)
+      throw system_error("setting aside " + path.string());
+  }
+  sync_directory(kept.parent_path());
+  sync_directory(path.parent_path());
+  spdlog::info("{} was left by an earlier domain, and is now {}", path.string(), kept.string());
+}
+
+}  // namespace
+
+// A disk of this host's own is marked too, since this host may serve it to others.
+void show_reach_of_state(const std::string& host, const proto::LibvirtDomain& domain) {
+  for (const Path& path : find_state(domain.uuid(), domain.name())) {
+    std::error_code gone;
+    const Path real = fs::canonical(path, gone);
+    if (!gone) show_reach(real, host);
+  }
+}
+
+void set_left_state_aside(virConnectPtr connection, const std::string& uuid,
+                          const std::string& name, const Allowed& allowed) {
+  const std::vector<Path> found = find_state(uuid, name);
+  if (found.empty() || find_domain(connection, uuid)) return;
+  if (DomainHandle(virDomainLookupByName(connection, name.c_str()))) return;
+  if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
+  for (const Path& path : found) {
+    const Path real = fs::canonical(path);
+    if (allowed.author && has_shown_reach(*allowed.author, real, /*writes=*/true)) continue;
+    const bool is_own = !is_on_shared_storage(real) && is_on_own_disk(real);
+    if (is_own) {
+      // checked_xml() refuses the use of another domain's file.
+      if (!is_locked(real) && !is_file_of_another(connection, uuid, path)) move_aside(path);
+      continue;
+    }
+    const std::string reason = why_forbidden("write " + path.string(), allowed);
+    if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
+  }
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,235 @@
+#include "libvirt/checks/same_disks.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <map>
+#include <thread>
+
+#include "libvirt/connection/xml.h"
+#include "libvirt/storage/content.h"
+#include "libvirt/storage/detached.h"
+#include "libvirt/storage/identity.h"
+#include "libvirt/storage/tpm.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// A longer reading goes on in the background, and a later attempt finds its result.
+constexpr Duration kMaxWaitForDigests = 20s;
+
+// Storage that hangs holds up these calls, but none that resumes or ends the domain.
+auto call(const std::string& uri, const std::string& uuid, auto work) {
+  return Connection::shared(uri).call("looking at its disks", "disks of " + uuid, std::move(work));
+}
+
+std::string ask_about_tpm(const std::string& uri, const std::string& uuid,
+                          std::string (*ask)(pugi::xml_node)) {
+  return call(uri, uuid, [uuid, ask](virConnectPtr to) {
+    return ask(parse_xml(xml_of(get_domain(to, uuid))).child("domain"));
+  });
+}
+
+void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk>& after) {
+  const auto text = [](const OpenDisk& disk) { return disk.facts.SerializeAsString(); };
+  if (std::ranges::equal(before, after, {}, text, text)) return;
+  throw Error(Error::kConflict, "its disks were changed during its move");
+}
+
+struct Reading {
+  std::shared_future<std::string> digest;
+  std::pair<int64_t, int64_t> ctime;  // the file's, when the reading began
+  std::shared_ptr<std::atomic<bool>> was_used = std::make_shared<std::atomic<bool>>();
+};
+
+// Many domains have one base image, so each version of a file is read once. A block device shows no
+// version, and its digest is kept for a few minutes. For the work of a Connection's call.
+//
+// Only its ctime tells of a file that was overwritten and given its old time of change. But libvirt
+// may label the file anew for each attempt, so a reading serves at least one, or no long reading
+// would ever be of use.
+Reading begin_digest(const OpenDisk& disk) {
+  constexpr size_t kMaxKept = 4096;
+  static std::mutex mutex;
+  static auto& known = *new std::map<std::string, Reading>;
+
+  File file(::open(disk.descriptor.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), disk.path);
+  struct stat status{};
+  if (::fstat(file.descriptor(), &status) != 0) {
+    throw Error(Error::kNoRoom, "root cannot read {:.200}, to compare it with the other host's",
+                disk.path.string());
+  }
+  if (storage_identity(fmt::format("/proc/self/fd/{}", file.descriptor())) !=
+      disk.facts.identity()) {
+    throw Error(Error::kConflict, "its disks were changed during its move");
+  }
+  const std::string version =
+      fmt::format("{} {} {}.{} {}", disk.facts.identity(), status.st_size, status.st_mtim.tv_sec,
+                  status.st_mtim.tv_nsec, S_ISREG(status.st_mode) ? 0 : unix_ms() / 600'000);
+  const std::lock_guard lock(mutex);
+  if (known.size() >= kMaxKept) known.clear();
+  const std::pair<int64_t, int64_t> ctime(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  const auto old = known.find(version);
+  if (old == known.end() || (old->second.ctime != ctime && *old->second.was_used)) {
+    auto digest = run_detached([file = std::move(file), version]() mutable {
+      try {
+        return digest_of_content(File(std::move(file)));
+      } catch (const Error&) {
+        const std::lock_guard failed(mutex);
+        known.erase(version);
+        throw;
+      }
+    });
+    known[version] = {std::move(digest), ctime};
+  }
+  return known[version];
+}
+
+std::vector<std::string> digests_of(const std::string& uri, const std::string& uuid,
+                                    const std::vector<OpenDisk>& disks) {
+  if (disks.empty()) return {};
+  const Time deadline = now() + kMaxWaitForDigests;
+  const auto readings = call(uri, uuid, [disks](virConnectPtr) {
+    std::vector<Reading> begun(disks.size());
+    std::ranges::transform(disks, begun.begin(), begin_digest);
+    return begun;
+  });
+  std::vector<std::string> digests;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (readings[i].digest.wait_for(deadline - now()) != std::future_status::ready) {
+      throw Error(Error::kFailed,
+                  "{:.200} is still being read, to compare it with the other host's",
+                  disks[i].path.string());
+    }
+    digests.push_back(readings[i].digest.get());
+  }
+  for (const Reading& reading : readings) *reading.was_used = true;
+  return digests;
+}
+
+}  // namespace
+
+std::vector<OpenDisk> SourceDisks::find() const {
+  return call(uri_, uuid_, [uuid = uuid_, qemu = qemu_](virConnectPtr to) {
+    return find_open_disks(to, parse_xml(xml_of(get_domain(to, uuid))).child("domain"), qemu);
+  });
+}
+
+// A later exchange changes what find() returns.
+std::vector<OpenDisk> SourceDisks::find_and_check() const {
+  return call(uri_, uuid_, [disks = find(), qemu = qemu_](virConnectPtr) {
+    check_not_exchanged(disks, qemu);
+    return disks;
+  });
+}
+
+std::vector<uint64_t> SourceDisks::find_sizes() const {
+  static constexpr char kResizable[] =
+      "domain/devices/disk[not(readonly) and @type!='vhostuser' and source/@*[name()!='index' and "
+      "name()!='startupPolicy']]/target/@dev";
+  return call(uri_, uuid_, [uuid = uuid_](virConnectPtr to) {
+    const DomainHandle domain = get_domain(to, uuid);
+    const pugi::xml_document xml = parse_xml(xml_of(domain));
+    std::vector<uint64_t> sizes;
+    for (const pugi::xpath_node& target : xml.select_nodes(kResizable)) {
+      virDomainBlockInfo info{};
+      check(virDomainGetBlockInfo(domain.get(), target.attribute().value(), &info, 0));
+      sizes.push_back(info.capacity);
+    }
+    return sizes;
+  });
+}
+
+void SourceDisks::check_sizes() const {
+  if (find_sizes() != offered_sizes_)
+    throw Error(Error::kConflict, "one of its disks was resized during its move");
+}
+
+// libvirt's XML lags behind a disk that is being plugged or unplugged, so this looks a few times.
+std::string SourceDisks::obstacle() const {
+  constexpr int kLooks = 5;
+  for (int look = 1;; ++look, std::this_thread::sleep_for(200ms)) {
+    try {
+      find_and_check();
+      return ask_about_tpm(uri_, uuid_, why_tpm_is_unmovable);
+    } catch (const Error& error) {
+      if (error.kind() != Error::kConflict) return "";  // a move would fail, and be tried again
+      if (look == kLooks) return error.what();
+    }
+  }
+}
+
+void SourceDisks::add_to(proto::DomainOffer& offer) {
+  offered_ = find_and_check();
+  offered_sizes_ = find_sizes();
+  for (const OpenDisk& disk : offered_) *offer.add_disks() = disk.facts;
+  offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
+}
+
+void SourceDisks::check_copies(const proto::DomainAnswer& answer) const {
+  std::vector<OpenDisk> copied;
+  std::ranges::copy_if(offered_, std::back_inserter(copied), [&](const OpenDisk& disk) {
+    return !disk.facts.written() && answer.copies().contains(disk.facts.name());
+  });
+  const std::vector<std::string> digests = digests_of(uri_, uuid_, copied);
+  for (size_t i = 0; i < copied.size(); ++i) {
+    if (digests[i] == answer.copies().at(copied[i].facts.name())) continue;
+    throw Error(Error::kNoRoom, "the destination's {:.200} has other content than {} has here",
+                copied[i].path.string(), copied[i].facts.name());
+  }
+}
+
+std::vector<OpenDisk> SourceDisks::check_unchanged() const {
+  std::vector<OpenDisk> disks = find();
+  check_equal(offered_, disks);
+  return disks;
+}
+
+DestinationDisks::DestinationDisks(std::string uri, std::string uuid, guest::Process qemu,
+                                   const proto::DomainOffer& offer, const Allowed& allowed)
+    : uri_(std::move(uri)),
+      uuid_(std::move(uuid)),
+      qemu_(std::move(qemu)),
+      xml_(with_chains(offer.xml(), offer.live_xml())),
+      open_(find()) {
+  if (std::ssize(open_) != offer.disks_size()) {
+    throw Error(Error::kNoRoom, "its disks have {} files at the destination, and {} at the source",
+                open_.size(), offer.disks_size());
+  }
+  for (const OpenDisk& own : open_) {
+    const auto theirs = std::ranges::find(offer.disks(), own.facts.name(), &proto::OpenDisk::name);
+    const bool is_offered = theirs != offer.disks().end();
+    if (own.is_data_file) {  // no XML names it, so it has not been checked yet
+      const std::string access = (own.facts.written() ? "write " : "read ") + own.path.string();
+      const std::string reason = call(
+          uri_, uuid_, [access, allowed](virConnectPtr) { return why_forbidden(access, allowed); });
+      if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
+    }
+    if (is_offered && theirs->identity() == own.facts.identity()) continue;
+    if (!is_offered || own.facts.written() || theirs->bytes() != own.facts.bytes()) {
+      throw Error(Error::kNoRoom, "the destination would give it another disk for {:.100}: {:.200}",
+                  own.facts.name(), own.path.empty() ? "its pool differs" : own.path.string());
+    }
+    copies_.push_back(own);
+  }
+}
+
+std::vector<OpenDisk> DestinationDisks::find() const {
+  return call(uri_, uuid_, [xml = xml_, qemu = qemu_](virConnectPtr to) {
+    return find_open_disks(to, parse_xml(xml).child("domain"), qemu);
+  });
+}
+
+void DestinationDisks::add_to(proto::DomainAnswer& answer) const {
+  const std::vector<std::string> digests = digests_of(uri_, uuid_, copies_);
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    (*answer.mutable_copies())[copies_[i].facts.name()] = digests[i];
+  }
+}
+
+void DestinationDisks::check_unchanged() const {
+  if (!open_.empty()) check_equal(open_, find());
+}
+
+}  // namespace gangway::libvirt

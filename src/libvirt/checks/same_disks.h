@@ -1,0 +1,65 @@
+// Makes sure that a domain has the same disks after a move as before it, by what the two QEMUs have
+// open. A file that the guest writes must be the same file. One that it only reads may also be a
+// copy with the same content. Calls block for a bounded time, and throw Error. One at a time.
+#pragma once
+
+#include "libvirt/checks/access.h"
+#include "libvirt/storage/open_disks.h"
+
+namespace gangway::libvirt {
+
+class SourceDisks {
+ public:
+  SourceDisks(std::string uri, std::string uuid, guest::Process qemu)
+      : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
+
+  // Why no destination could open the same files, or would harm the state of its TPM, if that is
+  // certain. It may overlap the others.
+  std::string obstacle() const;
+  void add_to(proto::DomainOffer& offer);
+  // Throws Error::kNoRoom if a copy at the destination has other content.
+  void check_copies(const proto::DomainAnswer& answer) const;
+  // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open
+  // now.
+  std::vector<OpenDisk> check_unchanged() const;
+  // Likewise, for the sizes that the guest sees. The destination's QEMU has read them as it
+  // started, and a SCSI disk's is not in the device state.
+  void check_sizes() const;
+
+ private:
+  std::vector<OpenDisk> find() const;
+  std::vector<OpenDisk> find_and_check() const;
+  std::vector<uint64_t> find_sizes() const;
+
+  const std::string uri_;
+  const std::string uuid_;
+  const guest::Process qemu_;
+  std::vector<OpenDisk> offered_;
+  std::vector<uint64_t> offered_sizes_;
+};
+
+class DestinationDisks {
+ public:
+  // `qemu` has just been started from the offer's XML. Throws Error::kNoRoom if it has other disks
+  // open than the offer lists, since another host may do better.
+  DestinationDisks(std::string uri, std::string uuid, guest::Process qemu,
+                   const proto::DomainOffer& offer, const Allowed& allowed);
+
+  const std::vector<OpenDisk>& open() const { return open_; }
+  void add_to(proto::DomainAnswer& answer) const;
+  // QEMU opens its files again by their paths when it begins to write, so those must still be
+  // right.
+  void check_unchanged() const;
+
+ private:
+  std::vector<OpenDisk> find() const;
+
+  const std::string uri_;
+  const std::string uuid_;
+  const guest::Process qemu_;
+  const std::string xml_;
+  const std::vector<OpenDisk> open_;
+  std::vector<OpenDisk> copies_;
+};
+
+}  // namespace gangway::libvirt

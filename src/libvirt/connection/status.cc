@@ -1,0 +1,69 @@
+#include "libvirt/connection/status.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <thread>
+
+#include "base/error.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// libvirt escapes the name as for XML in this file's name, and in no other.
+Path pid_file_of(const std::string& name) {
+  const std::string escaped = absl::StrReplaceAll(
+      name, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&apos;"}});
+  return Path(kStateDirectory) / (escaped + ".pid");
+}
+
+}  // namespace
+
+pugi::xml_document read_status(const std::string& name) {
+  pugi::xml_document status;
+  status.load_file((Path(kStateDirectory) / (name + ".xml")).c_str());
+  return status;
+}
+
+std::string lasting_job_of(const std::string& name) {
+  const std::string job = read_status(name).first_child().child("job").attribute("async").value();
+  return job == "none" ? "" : job;
+}
+
+void await_end_of_job(const std::string& name, Duration limit) {
+  for (const Time end = now() + limit; has_lasting_job(name) && now() < end;)
+    std::this_thread::sleep_for(2ms);
+}
+
+bool is_arriving(const std::string& name) {
+  const std::string job = lasting_job_of(name);
+  return job == "migration in" || job == "start";
+}
+
+// libvirt writes the next phase into this file before it resumes the domain.
+bool awaits_finish(const std::string& name) {
+  return !!read_status(name).select_node(
+      "domstatus[@state='paused']/job[@async='migration in'][not(@phase) or @phase='none' or "
+      "@phase='prepare']");
+}
+
+guest::Process find_process(const proto::LibvirtDomain& domain) {
+  const pid_t pid = std::atoi(read_file(pid_file_of(domain.name())).c_str());
+  const std::optional<guest::Process> process = guest::Process::open(pid);
+  // Another host chose the name and the UUID, and a neighbour's disk may be named by that UUID.
+  const std::string option = fmt::format("{0}-uuid{0}{1}{0}", '\0', domain.uuid());
+  if (process && absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", pid)), option)) {
+    return *process;
+  }
+  throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
+}
+
+bool has_process(const proto::LibvirtDomain& domain) {
+  try {
+    return find_process(domain).is_alive();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace gangway::libvirt

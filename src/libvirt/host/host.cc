@@ -1,0 +1,255 @@
+#include "libvirt/host/host.h"
+
+#include "libvirt/checks/check_needs.h"
+#include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/left_state.h"
+#include "libvirt/connection/domain_events.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/host/examination.h"
+#include "libvirt/host/start_hook.h"
+#include "libvirt/host/trial.h"
+#include "libvirt/inventory/checkpoints.h"
+#include "libvirt/inventory/definitions.h"
+#include "libvirt/inventory/description.h"
+#include "libvirt/inventory/listing.h"
+#include "libvirt/migration/domain.h"
+#include "libvirt/migration/leftovers.h"
+#include "libvirt/migration/notes.h"
+#include "libvirt/storage/identity.h"
+#include "libvirt/storage/tpm.h"
+#include "libvirt/storage/variables_file.h"
+
+namespace gangway::libvirt {
+namespace {
+
+class Host final : public guest::DomainHost {
+ public:
+  explicit Host(guest::Settings settings)
+      : settings_(std::move(settings)), connection_(Connection::shared(settings_.libvirt_uri)) {}
+
+  // ---- Looking
+
+  std::vector<Listed> list() override { return ask_host("listing domains", "", libvirt::list); }
+
+  void watch(std::function<void(std::string)> changed) override {
+    events_.emplace(settings_.libvirt_uri, std::move(changed));
+  }
+
+  Stamp stamp_of(const proto::LibvirtDomain& domain) override {
+    return libvirt::stamp_of(domain.name());
+  }
+
+  // Storage that hangs must not hold up the domain's other calls.
+  std::optional<Description> describe(const std::string& uuid) override {
+    return connection_.call(
+        "describing a domain", "description of " + uuid,
+        [=, host = settings_.host](virConnectPtr to) { return libvirt::describe(to, uuid, host); });
+  }
+
+  std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
+    return libvirt::check_needs(connection_, needs, settings_.allow);
+  }
+
+  // ---- Instances
+
+  std::unique_ptr<guest::Vmm> attach(const proto::GuestDefinition& definition,
+                                     const Path& directory) override {
+    return Domain::attach(settings_, definition, directory);
+  }
+  std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
+                                      const Path& directory, std::string_view offer) override {
+    return Domain::receive(settings_, definition, directory, offer);
+  }
+  std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition& definition,
+                                    const Path& directory) override {
+    return Domain::adopt(settings_, definition, directory);
+  }
+
+  // ---- One end of a move
+
+  State state_of(const proto::LibvirtDomain& domain, const Path& directory) override {
+    State state =
+        with_domain("asking for a domain's state", domain.uuid(), [](const DomainHandle& found) {
+          return State{motion_of(found), is_defined(found), has_autostart(found)};
+        });
+    state.is_held = Domain::is_held(domain, directory);
+    state.never_ran = ArrivalNote(notes_of(directory)).never_ran();
+    return state;
+  }
+
+  // libvirt needs no job for this, so it does not wait for the migration's.
+  void define_arrival(const proto::LibvirtDomain& domain,
+                      const proto::SavedDomain& saved) override {
+    unpack_checkpoints(saved);  // so that bad ones fail the move before its pause
+    if (!saved.persistent()) return;
+    connection_.call(
+        "defining a domain", domain.uuid(), [=, allowed = allowed_for(saved)](virConnectPtr to) {
+          const std::string xml = checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
+          if (!awaits_finish(domain.name()))
+            throw Error(Error::kNotFound, "its new instance has ended");
+          libvirt::define(to, xml);
+        });
+  }
+
+  void sync_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+    with_domain("syncing a domain", domain.uuid(), [saved](const DomainHandle& found) {
+      add_checkpoints(found, saved);
+      const pugi::xml_document xml = xml_without_waiting(found);
+      for (const Path& state :
+           {variables_file_of(xml.first_child()), state_of_tpm(xml.first_child())}) {
+        if (is_on_local_storage(state)) sync_tree(state);
+      }
+    });
+  }
+
+  void end_arrival(const proto::LibvirtDomain& domain, const Path& directory) override {
+    Incoming::end_unfinished(domain, notes_of(directory));
+  }
+
+  void discard_arrival(const proto::LibvirtDomain& domain, const Path& directory) override {
+    connection_.call("undefining a domain", domain.uuid(),
+                     [=](virConnectPtr to) { libvirt::undefine(find_domain(to, domain.uuid())); });
+    Incoming::remove_files(settings_.libvirt_uri, domain.uuid(), notes_of(directory));
+  }
+
+  // ---- Definitions
+
+  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    const bool is_own = saved.author() == settings_.host;
+    connection_.call(
+        "defining a domain", uuid, [=, allowed = allowed_for(saved)](virConnectPtr to) {
+          const std::string xml =
+              is_own ? unpack_xml(saved) : checked_xml(to, unpack_xml(saved), uuid, allowed);
+          const std::string name = pugi::xpath_query("domain/name").evaluate_string(parse_xml(xml));
+          if (find_domain(to, uuid) || DomainHandle(virDomainLookupByName(to, name.c_str())))
+            throw Error(Error::kConflict, "this host has a domain of that name or UUID");
+          if (!is_own) set_left_state_aside(to, uuid, name, allowed);
+          libvirt::define(to, xml);
+          add_checkpoints(get_domain(to, uuid), saved);
+        });
+  }
+
+  std::string undefine(const std::string& uuid) override {
+    return connection_.call("undefining a domain", uuid, [=](virConnectPtr to) {
+      const DomainHandle domain = find_domain(to, uuid);
+      std::string where = domain && is_defined(domain) ? keep_copy(domain) : "";
+      libvirt::undefine(domain);
+      return where;
+    });
+  }
+
+  std::string prepare_to_undefine(const std::string& uuid) override {
+    return with_domain("keeping a domain's definition", uuid, libvirt::prepare_to_undefine);
+  }
+
+  void set_autostart(const std::string& uuid, bool autostart) override {
+    with_domain("changing a domain's autostart", uuid,
+                [=](const DomainHandle& domain) { libvirt::set_autostart(domain, autostart); });
+  }
+
+  uint64_t memory_of_next_boot(const std::string& uuid) override {
+    const uint64_t kib =
+        with_domain("reading a domain's size", uuid, [](const DomainHandle& domain) {
+          const pugi::xml_document next = parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE));
+          return next.first_child().child("memory").text().as_ullong();
+        });
+    return kib * kKiB;
+  }
+
+  void start(const std::string& uuid) override {
+    const auto work = [](const DomainHandle& domain) {
+      if (check(virDomainIsActive(domain.get())) == 0) check(virDomainCreate(domain.get()));
+    };
+    with_domain("starting a domain", uuid, work, kStartTimeout);
+  }
+
+  void label(const std::string& uuid, const proto::LabelDomain& labels) override {
+    with_domain("labelling a domain", uuid, [=](const DomainHandle& domain) {
+      const pugi::xml_document live = parse_xml(xml_of(domain));
+      const bool persistent = is_defined(domain);
+      check(virDomainSetMetadata(
+          domain.get(), VIR_DOMAIN_METADATA_ELEMENT, relabelled(live.first_child(), labels).c_str(),
+          "gangway", kMetadataUri,
+          VIR_DOMAIN_AFFECT_LIVE | (persistent ? VIR_DOMAIN_AFFECT_CONFIG : 0)));
+    });
+  }
+
+  // ---- The fence
+
+  Path moves_dir() const override { return kMoveFiles; }
+
+  void install_hook() override {
+    const std::lock_guard lock(installing_);
+    if (write_start_hook()) is_hook_new_ = true;
+    if (!is_hook_new_) return;
+    list();  // if it throws, the next call tries again
+    reload_libvirtd();
+    is_hook_new_ = false;
+  }
+
+  void undo_forgotten(const Path& run_dir) override {
+    tidy_forgotten(settings_.libvirt_uri, run_dir, Forgotten::kAll);
+  }
+
+  // ---- For `gangway doctor`
+
+  proto::ExaminedHost examine() override {
+    return ask_host("asking libvirt about its host", "capabilities", libvirt::examine);
+  }
+
+  void take_trial_step(const proto::TrialStep& step) override {
+    if (step.action() == proto::TrialStep::PREPARE) return write_trial_firmware();
+    if (step.action() == proto::TrialStep::START) {
+      return connection_.call(
+          "starting the test domain", "trial", kStartTimeout,
+          [=](virConnectPtr to) { start_trial_domain(to, step.name(), step.kvm()); });
+    }
+    std::vector<std::string> uuids;
+    for (const Listed& domain : list()) {
+      if (domain.motion != Motion::kShutOff) uuids.push_back(domain.uuid);
+    }
+    connection_.call("removing the test domain", "trial",
+                     [=](virConnectPtr to) { remove_trial_domains(to, uuids); });
+  }
+
+ private:
+  static constexpr Duration kStartTimeout = 2min;
+
+  Allowed allowed_for(const proto::SavedDomain& saved) const {
+    return {settings_.allow, Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
+  }
+
+  // The first call after a restart of libvirtd finds the connection broken, so this asks twice.
+  template <typename Answer>
+  Answer ask_host(std::string_view doing, const std::string& about, Answer (*ask)(virConnectPtr)) {
+    try {
+      return connection_.call(doing, about, ask);
+    } catch (const Error&) {
+      return connection_.call(doing, about, ask);
+    }
+  }
+
+  // Without such a domain, it returns an empty result.
+  template <typename Work, typename Result = std::invoke_result_t<Work, const DomainHandle&>>
+  Result with_domain(std::string_view doing, const std::string& uuid, Work work,
+                     Duration timeout = Connection::kTimeout) {
+    return connection_.call(doing, uuid, timeout, [=](virConnectPtr to) {
+      const DomainHandle domain = find_domain(to, uuid);
+      return domain ? work(domain) : Result();
+    });
+  }
+
+  const guest::Settings settings_;
+  Connection& connection_;
+  std::optional<DomainEvents> events_;
+  std::mutex installing_;     // for the hook, and the next
+  bool is_hook_new_ = false;  // so libvirtd may not know of it
+};
+
+}  // namespace
+
+std::unique_ptr<guest::DomainHost> open_host(const guest::Settings& settings) {
+  return std::make_unique<Host>(settings);
+}
+
+}  // namespace gangway::libvirt

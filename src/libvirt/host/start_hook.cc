@@ -1,0 +1,50 @@
+#include "libvirt/host/start_hook.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "libvirt/connection/status.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr char kHook[] = "/etc/libvirt/hooks/qemu.d/gangway-move";
+constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
+
+constexpr char kScript[] = R"(#!/bin/sh
+# Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled.
+[ "$2 $3" = "prepare begin" ] || exit 0
+uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+[ -f "{}/$uuid" ] || exit 0
+printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
+exit 1
+)";
+
+}  // namespace
+
+// libvirtd holds a lock on this file, whose content may be left from one that has died.
+void reload_libvirtd() {
+  const int file = ::open(kDriverLock, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const bool is_held = ::fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  ::close(file);
+  if (is_held && lock.l_pid > 0) ::kill(lock.l_pid, SIGHUP);
+}
+
+bool write_start_hook() {
+  const std::string script = fmt::format(kScript, kMoveFiles);
+  if (::access(kHook, X_OK) == 0 && read_file(kHook) == script) return false;
+  spdlog::info("writing libvirt's hook {}", kHook);
+  const Path directory = Path(kHook).parent_path();
+  std::filesystem::create_directories(directory);
+  replace_file(kHook, script, 0755);
+  sync_directory(directory.parent_path());
+  sync_directory(directory.parent_path().parent_path());
+  return true;
+}
+
+}  // namespace gangway::libvirt

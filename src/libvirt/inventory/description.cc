@@ -1,0 +1,122 @@
+#include "libvirt/inventory/description.h"
+
+#include "base/error.h"
+#include "base/names.h"
+#include "base/units.h"
+#include "libvirt/storage/identity.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// The first column of each table is an XPath from <domain>.
+struct Sign {
+  const char* path;
+  const char* meaning;
+};
+
+constexpr Sign kManagers[] = {
+    {"metadata/*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]", "OpenStack Nova"},
+    {"sysinfo/system/entry[@name='product'][.='OpenStack Nova']", "OpenStack Nova"},
+    {"metadata/*[contains(namespace-uri(), 'kubevirt.io')]", "KubeVirt"},
+    {"metadata/*[contains(namespace-uri(), 'ovirt.org/vm')]", "oVirt"},
+    {"metadata/*[contains(namespace-uri(), 'opennebula.org')]", "OpenNebula"},
+    {"sysinfo/system/entry[@name='product'][starts-with(., 'CloudStack')]", "CloudStack"},
+};
+
+constexpr Sign kObstacles[] = {
+    {"devices/hostdev", "a device of its host is passed through to it"},
+    {"devices/interface[@type='hostdev' or @type='vdpa' or actual/@type='hostdev']",
+     "a network device of its host is passed through to it"},
+    {"devices/disk[@type='nvme']", "an NVMe device of its host is passed through to it"},
+    {"devices/tpm/backend[@type='passthrough']", "its host's TPM is passed through to it"},
+    {"devices/input[@type='passthrough' or @type='evdev']",
+     "an input device of its host is passed through to it"},
+    {"devices/disk[shareable][not(readonly)][not(@type='network')]"
+     "/driver[@cache='writeback' or @cache='writethrough' or @cache='unsafe']",
+     "a shareable disk uses its host's cache, which domains on other hosts do not see; give it "
+     "cache='none'"},
+    {"devices/filesystem", "a directory of its host is passed through to it"},
+    {"devices/shmem", "it shares memory with other processes"},
+    {"devices/memory[starts-with(@model, 'nvdimm') or @model='virtio-pmem' or @model='sgx-epc']",
+     "a part of its memory is a device of its host"},
+    {"memoryBacking/hugepages", "its memory is in huge pages of hugetlbfs"},
+    {"launchSecurity", "its memory is encrypted"},
+    {"self::*[cpu/feature[@name='invtsc'][@policy='require' or @policy='force']]"
+     "[not(clock/timer[@name='tsc'][@frequency])]",
+     "its CPU has invtsc, and no fixed TSC frequency"},
+    {"cpu[@migratable='off']", "its CPU is marked as not migratable"},
+    {"devices/disk[not(readonly)]/driver[@cache='unsafe']",
+     "a disk has cache='unsafe', so another host would not see its latest writes"},
+};
+
+std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
+  for (const Sign& sign : signs) {
+    if (domain.select_node(sign.path)) return sign.meaning;
+  }
+  return "";
+}
+
+bool has_disk_of_own_server(pugi::xml_node domain) {
+  const std::string path = fmt::format(
+      "devices/disk[@type='vhostuser' or @type='vhostvdpa' or .//source/host[{}]]", kIsOwnHost);
+  return !!domain.select_node(path.c_str());
+}
+
+pugi::xml_node own_metadata(pugi::xml_node domain) {
+  return domain.select_node(fmt::format("metadata/*[namespace-uri()='{}']", kMetadataUri).c_str())
+      .node();
+}
+
+// A domain whose labels make no sense shares pages with nobody, and is not moved.
+void read_labels(pugi::xml_node labels, proto::GuestDefinition& definition) {
+  const std::string tenant = labels.attribute("tenant").value();
+  const std::string group = labels.attribute("group").value();
+  const std::string isolated = labels.attribute("isolated").as_string("false");
+  const bool valid = (tenant.empty() || is_name(tenant)) && (group.empty() || is_name(group)) &&
+                     (isolated == "false" || (isolated == "true" && !tenant.empty()));
+  definition.set_tenant(valid ? tenant : definition.libvirt().uuid());
+  definition.set_isolated(!valid || isolated == "true");
+  definition.set_group(valid ? group : "");
+  if (valid) return;
+  definition.mutable_libvirt()->set_obstacle(
+      "its metadata has no valid tenant, isolation or group; `gangway vm label` sets them");
+}
+
+}  // namespace
+
+proto::GuestDefinition read_definition(pugi::xml_node domain) {
+  proto::GuestDefinition definition;
+  definition.set_memory_bytes(domain.child("memory").text().as_ullong() * kKiB);  // always in KiB
+  proto::LibvirtDomain& libvirt = *definition.mutable_libvirt();
+  libvirt.set_uuid(domain.child_value("uuid"));
+  libvirt.set_name(domain.child_value("name"));
+  libvirt.set_obstacle(first_sign(domain, kObstacles));
+  if (has_disk_of_own_server(domain)) {
+    libvirt.set_obstacle(
+        "a disk of it is served by its own host, and another host's server may have other data");
+  }
+  const pugi::xml_node labels = own_metadata(domain);
+  libvirt.set_manager(first_sign(domain, kManagers));
+  if (libvirt.manager().empty()) {
+    libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
+  }
+  read_labels(labels, definition);
+  return definition;
+}
+
+std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) {
+  const pugi::xml_node old = own_metadata(domain);
+  pugi::xml_document document;
+  pugi::xml_node element = document.append_child("guest");
+  const auto set = [&](const char* name, bool changed, const std::string& given) {
+    const std::string value = changed ? given : old.attribute(name).value();
+    if (!value.empty()) element.append_attribute(name) = value.c_str();
+  };
+  set("tenant", labels.has_tenant(), labels.tenant());
+  set("isolated", labels.has_isolated(), labels.isolated() ? "true" : "");
+  set("group", labels.has_group(), labels.group());
+  set("manager", false, "");
+  return print_xml(element);
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,127 @@
+#include "libvirt/inventory/listing.h"
+
+#include "libvirt/checks/foresight.h"
+#include "libvirt/checks/left_state.h"
+#include "libvirt/checks/needs.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/inventory/checkpoints.h"
+#include "libvirt/inventory/definitions.h"
+#include "libvirt/inventory/description.h"
+#include "libvirt/storage/open_disks.h"
+#include "libvirt/storage/variables_file.h"
+
+namespace gangway::libvirt {
+namespace {
+
+using guest::DomainHost;
+using Motion = DomainHost::Motion;
+
+// Each is a <domain>: as it runs, as a move would offer it, and as it would next start.
+struct Versions {
+  pugi::xml_node live;
+  pugi::xml_node offered;
+  pugi::xml_node next;
+};
+
+void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
+               const std::string& own_host, proto::LibvirtDomain& domain) {
+  Needs host(connection);
+  std::set<std::string> needs = host.of(xml.live);
+  if (is_defined) host.add_for_next_boot(xml.next, needs);
+  domain.mutable_needs()->Add(needs.begin(), needs.end());
+  // A destination checks the XML of both for itself. These needs foretell its answer.
+  std::set<std::string> accesses = accesses_of(connection, xml.next);
+  accesses.merge(accesses_of(connection, xml.offered));
+  domain.mutable_needs()->Add(accesses.begin(), accesses.end());
+  accesses.merge(needs);  // which have those of data files
+  show_reach_of(accesses, own_host, domain);
+  show_reach_of_state(own_host, domain);
+  add_foresight(connection, xml.offered, xml.next, domain);
+}
+
+}  // namespace
+
+Motion motion_of(const DomainHandle& domain) {
+  const auto [state, reason] = state_of(domain.get());
+  const bool is_paused = state == VIR_DOMAIN_PAUSED;
+  if (state == VIR_DOMAIN_SHUTOFF) return Motion::kShutOff;
+  if ((is_paused && reason == VIR_DOMAIN_PAUSED_STARTING_UP) ||
+      is_arriving(virDomainGetName(domain.get()))) {
+    return Motion::kArriving;
+  }
+  if (state == VIR_DOMAIN_RUNNING || state == VIR_DOMAIN_BLOCKED) return Motion::kRuns;
+  if (state == VIR_DOMAIN_PMSUSPENDED || (is_paused && reason == VIR_DOMAIN_PAUSED_USER))
+    return Motion::kSuspended;
+  if (is_paused && reason == VIR_DOMAIN_PAUSED_IOERROR) return Motion::kDiskError;
+  // An arrival that has just ended has no status either.
+  return check(virDomainIsActive(domain.get())) != 0 ? Motion::kPausedOtherwise : Motion::kShutOff;
+}
+
+std::vector<DomainHost::Listed> list(virConnectPtr connection) {
+  const auto uuids_of = [&](unsigned flags) {
+    std::set<std::string> uuids;
+    for (const DomainHandle& each : list_domains(connection, flags))
+      uuids.insert(uuid_of(each.get()));
+    return uuids;
+  };
+  const std::vector<DomainHandle> domains = list_domains(connection, 0);
+  const std::set<std::string> defined = uuids_of(VIR_CONNECT_LIST_DOMAINS_PERSISTENT);
+  const std::set<std::string> stopped = uuids_of(VIR_CONNECT_LIST_DOMAINS_SHUTOFF);
+  std::vector<DomainHost::Listed> listed;
+  for (const DomainHandle& domain : domains) {
+    const std::string uuid = uuid_of(domain.get());
+    try {
+      listed.push_back({uuid, virDomainGetName(domain.get()),
+                        stopped.contains(uuid) ? Motion::kShutOff : motion_of(domain),
+                        defined.contains(uuid)});
+    } catch (const Error& error) {
+      if (error.kind() != Error::kNotFound) throw;  // or else it has just gone
+    }
+  }
+  return listed;
+}
+
+std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid,
+                                                const std::string& own_host) {
+  const DomainHandle domain = find_domain(connection, uuid);
+  const Motion motion = domain ? motion_of(domain) : Motion::kShutOff;
+  if (motion == Motion::kShutOff || motion == Motion::kArriving) return std::nullopt;
+  const std::string name = virDomainGetName(domain.get());
+  DomainHost::Description found{.stamp = stamp_of(name)};
+  const std::string live_text = xml_of(domain);
+  const pugi::xml_document live = parse_xml(live_text);
+  if (!live.first_child().attribute("id")) return std::nullopt;  // it has just stopped
+  found.definition = read_definition(live.first_child());
+  found.saved.set_persistent(is_defined(domain));
+  found.saved.set_autostart(has_autostart(domain));
+  // A domain that was undefined as it ran keeps its old definition as its inactive XML.
+  const std::string next_text =
+      xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |
+                         VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
+  pack_xml(next_text, found.saved);
+  const pugi::xml_document next = parse_xml(next_text);
+  const pugi::xml_document offered =
+      parse_xml(with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), live_text));
+
+  proto::LibvirtDomain& described = *found.definition.mutable_libvirt();
+  const auto add_obstacle = [&](const std::string& reason) {
+    if (described.obstacle().empty()) described.set_obstacle(reason);
+  };
+  if (!pack_checkpoints(domain, found.saved))
+    add_obstacle("it has too many checkpoints to take along; delete the oldest");
+  if (check(virDomainSnapshotNum(domain.get(), 0)) > 0)
+    add_obstacle("it has snapshots, which libvirt does not migrate");
+  if (motion != Motion::kRuns && !has_lasting_job(name))
+    add_obstacle(why_variables_stay(offered.first_child()));
+  try {
+    add_needs(connection, {live.first_child(), offered.first_child(), next.first_child()},
+              found.saved.persistent(), own_host, described);
+  } catch (const Error& error) {
+    // A pool that has been stopped, say, must not keep the domain from being listed.
+    if (virConnectIsAlive(connection) != 1) throw;
+    add_obstacle(fmt::format("its host cannot tell what it needs: {:.300}", error.what()));
+  }
+  return found;
+}
+
+}  // namespace gangway::libvirt

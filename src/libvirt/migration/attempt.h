@@ -1,0 +1,78 @@
+#pragma once
+
+#include "libvirt/connection/qemu_events.h"
+#include "libvirt/migration/image_links.h"
+#include "libvirt/migration/state_saver.h"
+
+namespace gangway::libvirt {
+
+// One attempt to save a domain: a migration job, and the watch of what happens to the domain in it.
+//
+// libvirt can do nothing for a domain while it has that job, and gives up after 30 s: a reboot then
+// ends with the domain killed. Nor does anything that it meant to do follow the guest. So whatever
+// happens to the domain, other than a suspend, cancels the job at once and fails the move.
+//
+// Any thread may call. Every call blocks for a bounded time, and throws Error.
+class Attempt : public std::enable_shared_from_this<Attempt> {
+ public:
+  Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images);  // Begin
+  // Starts Perform, as StateSaver does, and the watch. Once, before the calls below.
+  void start(const Path& directory, uint64_t memory_bytes, const std::string& prepared_cookie);
+
+  SourceJob& job() { return *job_; }
+  StateSaver& saver() { return *saver_; }
+
+  // Cancels the job and throws, if anything has happened to the domain. Returns whether the guest
+  // is meant to run, as far as that is known by now.
+  bool check();
+  bool was_running_at_begin() const { return at_begin_.state == VIR_DOMAIN_RUNNING; }
+  void allow_stop();  // by QEMU itself
+  void note_stopped_early() { stopped_early_ = true; }
+  bool has_stopped_early() const { return stopped_early_; }
+  StateSaver::State finish();  // as StateSaver's. check() then knows for sure
+  void end_watch() { is_watched_ = false; }
+
+  // Ends the job. Returns whether somebody else has paused the domain in it, which then stays so.
+  // So does one that would run on another's image; its job ends with this object.
+  bool cancel();
+  // After cancel(): libvirtd has failed, so it has resumed that domain, or will when it returns.
+  bool owes_a_suspend() const { return owes_a_suspend_; }
+
+ private:
+  using Seen = QemuEvents::Seen;
+
+  Seen look();
+  bool has_heard_of_a_suspend();
+  std::string describe_change(const Seen& seen);
+  bool is_paused_by_others(const Seen& seen) const;
+  bool stays_stopped(const Seen& seen) const;
+  bool can_stay_paused();
+  void end_job();
+  void finish_restart();
+
+  const ImageLinks images_;
+  QemuEvents events_;  // before Begin, so that none is missed
+  const std::shared_ptr<SourceJob> job_;
+  const DomainState at_begin_;
+  std::unique_ptr<StateSaver> saver_;
+  std::atomic<bool> may_stop_ = false;
+  std::atomic<bool> stopped_early_ = false;
+  std::atomic<bool> is_watched_ = true;
+  std::atomic<bool> was_seen_suspended_ = false;  // when QEMU had no cause to stop it
+  std::once_flag asking_qemu_;
+  std::atomic<bool> was_found_suspended_ = false;  // by that
+  std::atomic<bool> owes_a_suspend_ = false;
+
+  std::mutex ending_;  // for the next two
+  bool has_ended_ = false;
+  bool stays_paused_ = false;
+
+  mutable std::mutex mutex_;  // for the rest
+  // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost.
+  std::optional<QemuEvents> stops_;
+  size_t heard_before_it_ran_ = 0;  // of those events; the guest has been seen to run since
+  std::string change_;
+  std::string saved_run_state_;  // as StreamFilter::run_state()
+};
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,408 @@
+#include "libvirt/migration/domain.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "libvirt/checks/obstacles.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/migration/leftovers.h"
+#include "libvirt/migration/notes.h"
+#include "libvirt/qemu/inactive_disks.h"
+#include "libvirt/qemu/ram_blocks.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr char kImageIsReplaced[] = "one of its images has been replaced or deleted";
+
+// The source locks its own libvirt out of the disks' owners. The destination does so too for a
+// while, since what ends the source's QEMU may end its daemon as well.
+constexpr Duration kUntilUnlocked = std::chrono::years(1);
+constexpr Duration kWhileTheSourceEnds = 1min;
+constexpr Duration kLongerThanAHandover = 1s;  // so that an ordinary move asks libvirt nothing more
+
+// For a domain that has never run. An error alone does not show that it still has not: QEMU may
+// have died just after it began. So QEMU must also answer a later question, and still be paused as
+// Finish left it.
+std::string resume_or_tell_why_not(const DomainHandle& domain) {
+  if (virDomainResume(domain.get()) == 0) return "";
+  const Error error = last_error();
+  virDomainBlockStatsStruct unused;
+  const bool answers = virDomainBlockStats(domain.get(), "", &unused, sizeof unused) == 0;
+  const auto [state, reason] = state_of(domain.get());
+  if (answers && state != VIR_DOMAIN_PAUSED) return "";  // others were quicker
+  if (answers && state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER)
+    return fmt::format("resuming it: {}", error.what());
+  throw Error(error);
+}
+
+// Resume comes first because it waits for any call that is still pausing the domain. It is repeated
+// because the storage may need a moment to free the locks of a destination's copy that has ended.
+void resume_if_paused(const DomainHandle& domain) {
+  const Time deadline = now() + 2s;
+  while (virDomainResume(domain.get()) != 0) {
+    const Error error = last_error();
+    if (state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return;
+    if (now() > deadline) throw Error(error);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+// libvirt resumes the domain as it ends the job of a connection that has gone, which may be late.
+void suspend_after_job(const std::string& name, const DomainHandle& domain) {
+  check(virDomainSuspend(domain.get()));  // this waits for a libvirtd that is starting
+  for (const Time deadline = now() + 5s; has_lasting_job(name) && now() < deadline;)
+    std::this_thread::sleep_for(20ms);
+  check(virDomainSuspend(domain.get()));
+}
+
+// libvirt lets the guest run on when a source's daemon dies, and a user may then suspend it. A
+// migration's pause has another reason, unless a later libvirtd has found the domain paused.
+bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at) {
+  const auto [state, reason] = state_of(domain.get());
+  std::error_code missing;
+  const auto started_at =
+      std::filesystem::last_write_time(Path(kStateDirectory) / "driver.pid", missing);
+  return state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER && !missing &&
+         started_at < held_at;
+}
+
+Path make_notes(const std::string& uri, const proto::LibvirtDomain& domain, const Path& directory) {
+  tidy_forgotten(uri, directory.parent_path(), Forgotten::kEnded);
+  Path notes = notes_of(directory);
+  ::mkdir(kBesideLibvirt, 0700);
+  std::filesystem::create_directory(notes);
+  proto::LibvirtDomain names;
+  names.set_uuid(domain.uuid());
+  names.set_name(domain.name());
+  replace_unsynced_file(notes / kDomainNote, names.SerializeAsString());
+  return notes;
+}
+
+std::unique_ptr<Domain> take_up(const guest::Settings& settings,
+                                const proto::GuestDefinition& definition, const Path& directory) {
+  const Path notes = notes_of(directory);
+  const guest::Process process = find_process(definition.libvirt());
+  const std::string identity = read_file(fmt::format("/proc/{}/stat", process.pid()));
+  auto domain = std::make_unique<Domain>(settings, definition, directory, process);
+  if (!domain->is_alive()) throw Error(Error::kNotFound, "{} has stopped", definition.name());
+  if (const auto closed = ResumeLatch::find(process)) Hold(notes).begin(closed->was_running);
+  replace_unsynced_file(notes / kProcessNote, identity);
+  return domain;
+}
+
+}  // namespace
+
+std::unique_ptr<Domain> Domain::attach(const guest::Settings& settings,
+                                       const proto::GuestDefinition& definition,
+                                       const Path& directory) {
+  make_notes(settings.libvirt_uri, definition.libvirt(), directory);
+  auto domain = take_up(settings, definition, directory);
+  domain->take_over();
+  if (!domain->is_held()) remove_left_links(settings.libvirt_uri, definition.libvirt());
+  return domain;
+}
+
+std::unique_ptr<Domain> Domain::receive(const guest::Settings& settings,
+                                        const proto::GuestDefinition& definition,
+                                        const Path& directory, std::string_view offer) {
+  const Path notes = make_notes(settings.libvirt_uri, definition.libvirt(), directory);
+  try {
+    auto incoming = std::make_unique<Incoming>(settings, definition.libvirt(), notes, offer);
+    auto domain = take_up(settings, definition, directory);
+    incoming->take_up(domain->memory_.process(), domain->images_);
+    domain->incoming_ = std::move(incoming);
+    return domain;
+  } catch (const Error&) {
+    Incoming::remove_files(settings.libvirt_uri, definition.libvirt().uuid(), notes);
+    std::filesystem::remove_all(notes);
+    throw;
+  }
+}
+
+bool Domain::is_held(const proto::LibvirtDomain& domain, const Path& directory) {
+  const Path notes = notes_of(directory);
+  if (Hold(notes).exists() && guest::Process::find(notes / kProcessNote)) return true;
+  return has_process(domain) && ResumeLatch::find(find_process(domain));
+}
+
+std::unique_ptr<Domain> Domain::adopt(const guest::Settings& settings,
+                                      const proto::GuestDefinition& definition,
+                                      const Path& directory) {
+  const Path notes = notes_of(directory);
+  const std::optional<guest::Process> process = guest::Process::find(notes / kProcessNote);
+  if (!process) {
+    tidy_ended(settings.libvirt_uri, definition.libvirt(), notes);
+    return nullptr;
+  }
+  auto domain = std::make_unique<Domain>(settings, definition, directory, *process);
+  domain->take_over();
+  return domain;
+}
+
+// From an earlier daemon, if that has left notes.
+void Domain::take_over() {
+  if (is_held() && hold_.is_quiet_stop()) try_to_end_quiet_stop();
+  if (is_held()) {
+    owners_at_source_.lock(kUntilUnlocked);
+    idle_job_.keep(now());
+  } else {
+    outgoing_.remove_read_only_mounts();  // the storage may have hung when it resumed
+    images_.settle();
+  }
+}
+
+Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
+               const Path& directory, const guest::Process& process)
+    : connection_(Connection::shared(settings.libvirt_uri)),
+      uri_(settings.libvirt_uri),
+      domain_(definition.libvirt()),
+      uuid_(domain_.uuid()),
+      notes_(notes_of(directory)),
+      latch_(settings.libvirt_uri, uuid_, process, notes_),
+      owners_at_source_(notes_ / kOwnersAtSource),
+      owners_at_destination_(notes_ / kOwnersAtDestination),
+      memory_(process, find_large_blocks(process), settings.track_writes),
+      images_(notes_, domain_, process),
+      outgoing_(settings.libvirt_uri, domain_, memory_, directory, images_),
+      idle_job_(settings.libvirt_uri, uuid_, process) {
+  outgoing_.on_saved = [this] { idle_job_.keep(now() + kLongerThanAHandover); };
+  outgoing_.on_cancel = [this] { idle_job_.release(); };
+  if (hold_.exists() && outgoing_.has_begun()) left_held_at_ = hold_.began_at();
+}
+
+guest::Arrival& Domain::arrival() {
+  if (!incoming_) throw Error(Error::kConflict, "the domain is not arriving");
+  return *incoming_;
+}
+
+void Domain::resume() {
+  allow_resume();
+  outgoing_.remove_read_only_mounts();
+  if (is_held() && !images_.put_back()) hold_.begin(/*was_running=*/false);
+  outgoing_.cancel();
+  if (!is_held()) return;
+  protect_files();
+  const auto resume = [held_at = left_held_at_](const DomainHandle& domain) {
+    if (!held_at || !was_suspended_since(domain, *held_at)) resume_if_paused(domain);
+  };
+  if (hold_.was_running()) change("resuming a domain", resume);
+  if (hold_.owes_a_suspend()) {
+    change("suspending a domain again", std::bind_front(suspend_after_job, domain_.name()));
+  }
+  if (!hold_.was_running() && images_.put_back()) try_to_activate_disks();
+  settle_images();
+  hold_.end();
+  left_held_at_.reset();
+}
+
+// No other host can have been given the guest, so this need not wait for the store.
+void Domain::try_to_end_quiet_stop() {
+  try {
+    resume();
+  } catch (const Error& error) {
+    spdlog::warn("ending a quiet stop: {}: uuid={}", error.what(), uuid_);
+  }
+}
+
+// An image may have been replaced just before QEMU opened it, or while no daemon was running.
+void Domain::settle_images() {
+  if (images_.settle(/*is_guest_here=*/true)) return;
+  hold_.begin(/*was_running=*/false);
+  change("pausing a domain that has another's image",
+         [](const DomainHandle& domain) { check(virDomainSuspend(domain.get())); });
+}
+
+std::string Domain::finish_arrival() {
+  protect_files();
+  try {
+    if (!images_.put_back()) throw Error(Error::kConflict, "{}", kImageIsReplaced);
+    incoming_->finish();
+  } catch (const Error& error) {
+    memory_.process().kill();  // or a libvirtd that is only slow would let others resume it
+    arrival_.write_never_ran();
+    return error.what();
+  }
+  return "";
+}
+
+std::string Domain::resume_arrival() {
+  if (!is_alive()) return "its QEMU has died";
+  if (!images_.put_back()) return kImageIsReplaced;
+  allow_resume();
+  if (is_held() && hold_.was_running()) {
+    idle_job_.release();
+    latch_.open();
+    std::string refusal = connection_.call(
+        "resuming a domain", uuid_,
+        [uuid = uuid_](virConnectPtr to) { return resume_or_tell_why_not(get_domain(to, uuid)); });
+    if (!refusal.empty()) return refusal;
+    settle_images();
+    hold_.end();
+  }
+  resume();
+  arrival_.remove();
+  return "";
+}
+
+bool Domain::forbid_resume() {
+  const auto is_paused = [uuid = uuid_](virConnectPtr to) {
+    return state_of(get_domain(to, uuid).get()).state == VIR_DOMAIN_PAUSED;
+  };
+  if (!latch_.close(/*was_running=*/true).empty() ||
+      !connection_.call("asking for a domain's state", uuid_, is_paused)) {
+    return false;
+  }
+  arrival_.write_never_ran();
+  return true;
+}
+
+// Before the latch of forbid_resume() is opened.
+void Domain::allow_resume() {
+  if (arrival_.never_ran() && ResumeLatch::find(memory_.process()))
+    arrival_.write_resumable(memory_.process());
+}
+
+void Domain::stay_suspended() {
+  if (is_held()) hold_.begin(/*was_running=*/false);
+}
+
+// For a copy that is about to become the guest.
+void Domain::protect_files() {
+  owners_at_source_.unlock();
+  owners_at_destination_.lock_until_asked(kWhileTheSourceEnds);
+  std::filesystem::remove(notes_ / kOwnersAtDestination);
+}
+
+void Domain::leave_to_administrator() {
+  allow_resume();
+  idle_job_.release();
+  outgoing_.abandon();
+  has_tried_latch_ = false;
+}
+
+// The domain is whole without this, so it must not hold up the move.
+void Domain::try_to_activate_disks() {
+  try {
+    change("activating a suspended domain's disks", activate_disks);
+  } catch (const Error& error) {
+    spdlog::warn("{}; resume it before you resize or save it: uuid={}", error.what(), uuid_);
+  }
+}
+
+void Domain::keep_paused() {
+  owners_at_source_.lock(kUntilUnlocked);
+  change("pausing a domain", [](const DomainHandle& domain) {
+    if (state_of(domain.get()).state == VIR_DOMAIN_RUNNING) check(virDomainSuspend(domain.get()));
+  });
+  idle_job_.keep(now());
+  // It may have been opened while the store had no record.
+  if (!is_held() || ResumeLatch::find(memory_.process()) || std::exchange(has_tried_latch_, true))
+    return;
+  if (const std::string refusal = latch_.close(hold_.was_running()); !refusal.empty())
+    spdlog::warn("{}; only this daemon keeps its copy paused: uuid={}", refusal, uuid_);
+}
+
+std::string Domain::why_unmovable() {
+  const auto ask_state = [&] {
+    return connection_.call("asking for a domain's state", uuid_, [uuid = uuid_](virConnectPtr to) {
+      return state_of(get_domain(to, uuid).get());
+    });
+  };
+  const DomainState found = ask_state();
+  const int state = found.state;
+  // It would arrive as if its user had suspended it, and no alert would tell of it any more.
+  if (state == VIR_DOMAIN_PAUSED && found.reason == VIR_DOMAIN_PAUSED_IOERROR)
+    return "an error of its disk has paused it; mend that, and `virsh resume` it";
+  std::string reason = why_state_is_unmovable(state, memory_.process());
+  // QEMU also gives up its disks for the last moments of `virsh migrate` or `virsh save`.
+  if (!reason.empty() && state == VIR_DOMAIN_PAUSED &&
+      (has_lasting_job(domain_.name()) || ask_state().state != state)) {
+    throw Error(Error::kConflict, "it is paused for another job of libvirt's, such as a migration");
+  }
+  if (reason.empty() && state == VIR_DOMAIN_PAUSED) reason = outgoing_.obstacle();
+  if (reason.empty()) reason = outgoing_.obstacle_of_latch();
+  if (reason.empty()) reason = outgoing_.obstacle_of_disks();
+  return reason;
+}
+
+std::string Domain::foresee_refusal() {
+  std::string reason = why_unmovable();
+  if (!reason.empty()) return reason;
+  const std::string xml =
+      connection_.call("reading a domain's XML", uuid_,
+                       [uuid = uuid_](virConnectPtr to) { return xml_of(get_domain(to, uuid)); });
+  reason = why_channel_is_stuck(xml, memory_.process());
+  return reason.empty() ? outgoing_.why_libvirt_refuses() : reason;
+}
+
+bool Domain::has_other_memory() { return !why_blocks_are_unmovable(memory_).empty(); }
+
+// A domain that is held or arriving shares its disks with an instance on another host. A plain
+// destroy would take them away from that, since libvirt restores their owners and labels.
+void Domain::destroy() {
+  owners_at_destination_.unlock();
+  images_.settle();
+  if (is_held() && owners_at_source_.has_files()) return end_copy_that_owns_disks();
+  try {
+    if (is_alive() && !(incoming_ && incoming_->cancel()) && is_held()) confirm();
+  } catch (const Error& error) {
+    spdlog::warn("{}; destroying it instead", error.what());
+  }
+  try {
+    change("destroying a domain",
+           [](const DomainHandle& domain) { check(virDomainDestroy(domain.get())); });
+  } catch (const Error& error) {
+    spdlog::warn("{}; ending its process instead", error.what());
+  }
+  memory_.process().kill();
+  JobAnchor::end(uuid_);
+  Incoming::remove_files(uri_, uuid_, notes_);
+  if (!arrival_.never_ran()) std::filesystem::remove_all(notes_);
+}
+
+void Domain::confirm() {
+  if (!idle_job_.stop_domain(undefines_)) outgoing_.confirm(undefines_);
+}
+
+// It is never killed, since a libvirtd that is silent now would later take that for a crash. It is
+// paused and does no harm, so this throws until libvirt has ended it.
+void Domain::end_copy_that_owns_disks() {
+  try {
+    if (is_alive()) {
+      owners_at_source_.let_libvirt_in();  // Confirm leaves the owners on shared storage alone
+      confirm();
+    }
+    owners_at_source_.lock(kUntilUnlocked);
+  } catch (const Error& error) {
+    owners_at_source_.lock(kUntilUnlocked);
+    if (error.kind() == Error::kUnknown) throw;
+    spdlog::warn("{}; destroying it instead", error.what());
+    change("destroying a domain",
+           [](const DomainHandle& domain) { check(virDomainDestroy(domain.get())); });
+  }
+  const bool is_active = connection_.call(
+      "asking whether a domain has ended", uuid_, [uuid = uuid_](virConnectPtr to) {
+        const DomainHandle domain = find_domain(to, uuid);
+        return domain && check(virDomainIsActive(domain.get())) != 0;
+      });
+  if (is_active && (is_alive() || !has_process(domain_)))
+    throw Error(Error::kUnknown, "libvirt has not yet ended its copy here");
+  memory_.process().kill();
+  JobAnchor::end(uuid_);
+  outgoing_.remove_read_only_mounts();
+  owners_at_source_.lock(0s);  // to put them back, if this libvirt heeds no lock
+  std::filesystem::remove_all(notes_);
+}
+
+void Domain::change(std::string_view doing, const std::function<void(const DomainHandle&)>& work) {
+  if (!is_alive()) return;
+  connection_.call(doing, uuid_,
+                   [work, uuid = uuid_, process = memory_.process()](virConnectPtr to) {
+                     const DomainHandle domain = find_domain(to, uuid);
+                     if (process.is_alive() && domain) work(domain);
+                   });
+}
+
+}  // namespace gangway::libvirt

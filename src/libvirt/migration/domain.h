@@ -1,0 +1,90 @@
+#pragma once
+
+#include "guest/process/process_memory.h"
+#include "guest/vmm.h"
+#include "libvirt/migration/arrival_note.h"
+#include "libvirt/migration/idle_job.h"
+#include "libvirt/migration/incoming.h"
+#include "libvirt/migration/outgoing.h"
+#include "libvirt/storage/owners.h"
+
+namespace gangway::libvirt {
+
+// One QEMU process of a libvirt domain. If the domain is stopped and started again, that is another
+// instance. resume() resumes only a domain that has a Hold.
+class Domain final : public guest::Vmm {
+ public:
+  // Takes up the process that libvirt has for this domain now, and notes it. It
+  // needs no answer from libvirtd, so it also works in the middle of a migration.
+  static std::unique_ptr<Domain> attach(const guest::Settings& settings,
+                                        const proto::GuestDefinition& definition,
+                                        const Path& directory);
+  // Starts an empty instance for a move.
+  static std::unique_ptr<Domain> receive(const guest::Settings& settings,
+                                         const proto::GuestDefinition& definition,
+                                         const Path& directory, std::string_view offer);
+  static std::unique_ptr<Domain> adopt(const guest::Settings& settings,
+                                       const proto::GuestDefinition& definition,
+                                       const Path& directory);  // as guest::adopt()
+  // As DomainHost::State::is_held. It does not ask libvirtd.
+  static bool is_held(const proto::LibvirtDomain& domain, const Path& directory);
+
+  Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
+         const Path& directory, const guest::Process& process);
+
+  guest::Memory& memory() override { return memory_; }
+  guest::Departure& departure() override { return outgoing_; }
+  guest::Arrival& arrival() override;
+
+  bool is_held() override { return hold_.exists(); }
+  void resume() override;
+  std::string finish_arrival() override;
+  std::string resume_arrival() override;
+  bool forbid_resume() override;
+  Ran ran_since_arrival() override { return arrival_.ran_since_resumable(memory_.process()); }
+  void stay_suspended() override;
+  void keep_paused() override;
+  void leave_to_administrator() override;
+
+  std::string why_unmovable() override;
+  std::string foresee_refusal() override;
+  bool has_other_memory() override;
+  bool is_alive() override { return memory_.process().is_alive(); }
+  void destroy() override;  // it leaves the definition, unless it has been told this:
+  void set_undefines(bool undefines) override { undefines_ = undefines; }
+
+ private:
+  void take_over();
+  void try_to_activate_disks();
+  void try_to_end_quiet_stop();
+  // Does nothing if the process has gone, since the UUID may then name another.
+  void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);
+
+  void end_copy_that_owns_disks();
+  void confirm();
+  void allow_resume();
+  void protect_files();
+  void settle_images();
+
+  Connection& connection_;
+  const std::string uri_;
+  const proto::LibvirtDomain domain_;
+  const std::string uuid_;
+  const Path notes_;
+  const Hold hold_{notes_};
+  const ArrivalNote arrival_{notes_};
+  const ResumeLatch latch_;
+  OwnerLock owners_at_source_;
+  OwnerLock owners_at_destination_;
+  guest::ProcessMemory memory_;
+  const ImageLinks images_;
+  Outgoing outgoing_;
+  std::atomic<bool> undefines_ = false;
+  bool has_tried_latch_ = false;  // in keep_paused()
+  // If an earlier daemon left it held, and the guest may have run since.
+  std::optional<std::filesystem::file_time_type> left_held_at_;
+  std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
+  IdleJob idle_job_;
+};
+
+}  // namespace gangway::libvirt

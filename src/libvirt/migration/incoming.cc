@@ -1,0 +1,213 @@
+#include "libvirt/migration/incoming.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/left_state.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/connection/xml.h"
+#include "libvirt/migration/notes.h"
+#include "libvirt/migration/variables.h"
+#include "libvirt/storage/owners.h"
+#include "libvirt/storage/tpm.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr char kPreparing[] = "preparing";
+constexpr char kNewNvram[] = "new-nvram";  // holds its path
+
+template <typename Message>
+Message parse(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+    throw Error(Error::kCorrupt, "the source sent a garbled {}", message.GetTypeName());
+  }
+  return message;
+}
+
+Allowed allowed_to_sender(const guest::Settings& settings, const proto::LibvirtDomain& domain) {
+  return Allowed(settings.allow,
+                 Author{domain.sender(), {domain.seen().begin(), domain.seen().end()}});
+}
+
+std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
+                                        const proto::LibvirtDomain& domain, const Path& notes,
+                                        const proto::DomainOffer& offer) {
+  const Allowed allowed = allowed_to_sender(settings, domain);
+  const std::string checked =
+      Connection::shared(settings.libvirt_uri)
+          .call("checking its definition", domain.uuid(),
+                [offer, uuid = domain.uuid(), allowed](virConnectPtr to) {
+                  const std::string xml = with_chains(offer.xml(), offer.live_xml());
+                  check_chains_end(to, parse_xml(xml).child("domain"));
+                  const std::string allowed_xml = checked_xml(to, xml, uuid, allowed);
+                  if (!offer.tpm().empty() &&
+                      offer.tpm() == identity_of_tpm(parse_xml(allowed_xml).child("domain"))) {
+                    throw Error(Error::kNoRoom, "{}", kSharedTpm);
+                  }
+                  return with_lasting_tpm(allowed_xml);
+                });
+  const pugi::xml_document xml = parse_xml(checked);
+  const pugi::xml_node offered = xml.child("domain");
+  if (pugi::xpath_query("name").evaluate_string(offered) != domain.name()) {
+    throw Error(Error::kConflict, "the source offered another domain than {}", domain.name());
+  }
+  Connection::shared(settings.libvirt_uri)
+      .call("looking for what others have left", domain.uuid(),
+            [domain, allowed](virConnectPtr to) {
+              set_left_state_aside(to, domain.uuid(), domain.name(), allowed);
+            });
+  const Path nvram = pugi::xpath_query("os/nvram").evaluate_string(offered);
+  if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {
+    replace_unsynced_file(notes / kNewNvram, nvram.native());
+  }
+  const std::string labelled =
+      Connection::shared(settings.libvirt_uri)
+          .call("looking at its disks' owners", domain.uuid(),
+                [checked, list = notes / kOwnersAtDestination](virConnectPtr to) {
+                  const pugi::xml_document copy = parse_xml(checked);
+                  OwnerLock::note(to, copy.child("domain"), list);
+                  leave_owners_alone(to, copy.child("domain"));
+                  return print_xml(copy.child("domain"));
+                });
+  variables::expect(notes, checked, allowed);
+  ArrivalNote(notes).write_never_ran();
+  replace_unsynced_file(notes / kPreparing, "");
+  try {
+    auto job = std::make_unique<DestinationJob>(settings.libvirt_uri, domain.uuid(), domain.name(),
+                                                labelled, checked_cookie(offer.cookie()));
+    std::filesystem::remove(notes / kPreparing);
+    return job;
+  } catch (const Error& error) {
+    if (error.kind() != Error::kUnknown) throw;
+    Incoming::end_unprepared(settings.libvirt_uri, domain.uuid(), notes);
+    throw;
+  }
+}
+
+// A domain that others start or restore is paused for the same reasons as a copy that arrives, but
+// has another job, or none. libvirt writes the status as soon as there is a QEMU.
+bool may_be_in_prepare(const std::string& name) {
+  return !read_status(name).first_child() || awaits_finish(name);
+}
+
+}  // namespace
+
+Incoming::Incoming(const guest::Settings& settings, const proto::LibvirtDomain& domain,
+                   const Path& notes, std::string_view offer)
+    : uri_(settings.libvirt_uri),
+      uuid_(domain.uuid()),
+      notes_(notes),
+      offer_(parse<proto::DomainOffer>(offer)),
+      allowed_(allowed_to_sender(settings, domain)),
+      job_(prepare(settings, domain, notes, offer_)) {}
+
+void Incoming::take_up(const guest::Process& qemu, const ImageLinks& images) {
+  qemu_ = qemu;
+  proto::DomainAnswer answer;
+  answer.set_cookie(job_->cookie());
+  try {
+    disks_.emplace(uri_, uuid_, qemu, offer_, allowed_);
+    disks_->add_to(answer);
+    variables::write_copy(notes_, offer_.variables());
+    if (!offer_.tpm().empty()) tpm_ = state_of_tpm(parse_xml(offer_.xml()).child("domain"));
+    images.note(disks_->open(), offer_.link_tag());
+  } catch (const Error&) {
+    cancel();
+    throw;
+  }
+  answer_ = answer.SerializeAsString();
+}
+
+void Incoming::load_device_state(std::string_view state) {
+  auto parsed = parse<proto::DomainState>(state);
+  std::string cookie = checked_cookie(parsed.cookie());
+  if (disks_) disks_->check_unchanged();
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<DestinationJob> job = job_;
+  lock.unlock();
+  if (!job || !qemu_ || std::exchange(performed_cookie_, std::move(cookie)))
+    throw Error(Error::kConflict, "this instance no longer waits for its device state");
+  if (!parsed.was_running()) variables::receive(notes_, parsed.variables());
+  variables::write_copy(notes_, parsed.newer_variables());
+  Hold(notes_).begin(parsed.was_running());
+  job->load(std::move(*parsed.mutable_stream()), *qemu_);
+  if (!tpm_.empty()) sync_tree(tpm_);  // from the handover on, this host keeps the domain
+}
+
+void Incoming::finish() {
+  variables::install(notes_);  // after Finish others could resume it, and it would write newer ones
+  const auto job = take_job();
+  if (!job || !qemu_ || !performed_cookie_)
+    throw Error(Error::kConflict, "it has not loaded its state");
+  // Or this daemon's death could end the domain when nothing shows any more that it never ran.
+  job->outlast_daemon(*qemu_);
+  ArrivalNote(notes_).write_resumable(*qemu_);
+  job->finish(*performed_cookie_);
+}
+
+bool Incoming::cancel() {
+  const auto job = take_job();
+  if (job) job->cancel();
+  return job != nullptr;
+}
+
+void Incoming::end_unprepared(const std::string& uri, const std::string& uuid, const Path& notes) {
+  if (!std::filesystem::exists(notes / kPreparing)) return;
+  Connection::shared(uri).call("ending an unfinished domain", uuid, [uuid](virConnectPtr to) {
+    take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
+    const DomainHandle domain = find_domain(to, uuid);
+    if (!domain) return;
+    const auto [state, reason] = state_of(domain.get());
+    const bool is_arriving =
+        reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
+    if (state == VIR_DOMAIN_PAUSED && is_arriving &&
+        may_be_in_prepare(virDomainGetName(domain.get())))
+      check(virDomainDestroy(domain.get()));
+  });
+  std::filesystem::remove(notes / kPreparing);
+}
+
+// libvirt would destroy the domain even if Finish had come first. But Finish needs QEMU's answers,
+// so it cannot succeed between the second look and the kill, however long that takes.
+void Incoming::end_unfinished(const proto::LibvirtDomain& domain, const Path& notes) {
+  const ArrivalNote arrival(notes);
+  const auto qemu = guest::Process::find(notes / kProcessNote);
+  if (!qemu || !is_arriving(domain.name())) return;
+  const auto send = [&](int signal) {
+    ::syscall(SYS_pidfd_send_signal, qemu->pidfd(), signal, nullptr, 0);
+  };
+  if (!arrival.never_ran()) {
+    if (awaits_finish(domain.name())) send(SIGSTOP);
+    if (!awaits_finish(domain.name())) return send(SIGCONT);
+    arrival.write_never_ran();
+  }
+  qemu->kill();
+  JobAnchor::end(domain.uuid());
+  await_end_of_job(domain.name(), 2s);
+}
+
+// Others may have brought the domain here since, and then the file is the guest's.
+void Incoming::remove_files(const std::string& uri, const std::string& uuid, const Path& notes) {
+  if (!std::filesystem::exists(notes / kNewNvram) || !ArrivalNote(notes).never_ran()) return;
+  try {
+    const bool is_here = Connection::shared(uri).call(
+        "looking for a domain", uuid, [uuid](virConnectPtr to) { return !!find_domain(to, uuid); });
+    if (!is_here) ::unlink(read_file(notes / kNewNvram).c_str());
+  } catch (const Error& error) {
+    spdlog::warn("{}; its file of firmware variables stays: uuid={}", error.what(), uuid);
+  }
+}
+
+std::shared_ptr<DestinationJob> Incoming::take_job() {
+  const std::lock_guard lock(mutex_);
+  return std::move(job_);
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,350 @@
+#include "libvirt/migration/outgoing.h"
+
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+
+#include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/obstacles.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/migration/notes.h"
+#include "libvirt/migration/variables.h"
+#include "libvirt/qemu/channels.h"
+#include "libvirt/storage/owners.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr char kHasBegun[] = "has-begun-to-leave";
+constexpr char kSavedOnce[] =
+    "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if only "
+    "for a moment";
+// QEMU has this long to catch up with the guest, and the time for a slow pass over its memory.
+constexpr Duration kMinApproachLimit = 1min;
+constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
+constexpr Duration kBetweenLooksAtDisks = 1s;
+constexpr Duration kRefusalStands =
+    1min;  // then a move may try whether the policy has been changed
+
+// libvirt writes each element of its XML on a line of its own.
+std::string without_line(std::string xml, std::string_view element) {
+  const size_t begin = xml.find(element);
+  if (begin != std::string::npos) xml.erase(begin, xml.find('\n', begin) - begin);
+  return xml;
+}
+
+// The balloon's size may change at any time, and travels in the device state.
+std::string hardware_of(const std::string& xml) { return without_line(xml, "<currentMemory"); }
+
+// These machines have few devices. Their state is 18 KB or more, and any other's 76 KB or more.
+bool has_small_state(const std::string& xml) {
+  return absl::StrContains(xml, "machine='microvm") || absl::StrContains(xml, "machine='isapc");
+}
+
+// Ends a job in which nothing was done, by closing its connection. Confirm would undo a
+// `virsh suspend` that has come since Begin. `owner` must be the last pointer to the job.
+void drop_job(auto& owner, const std::string& name) {
+  owner.reset();
+  await_end_of_job(name, 10s);
+}
+
+}  // namespace
+
+Outgoing::Outgoing(std::string uri, const proto::LibvirtDomain& domain,
+                   const guest::ProcessMemory& memory, Path directory, const ImageLinks& images)
+    : uri_(std::move(uri)),
+      uuid_(domain.uuid()),
+      name_(domain.name()),
+      memory_(memory),
+      directory_(std::move(directory)),
+      notes_(notes_of(directory_)),
+      images_(images),
+      throttle_(memory.process()) {}
+
+std::string Outgoing::begin() {
+  cancel();
+  // Its pause would be taken for a user's, and the guest would never run again.
+  if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
+  std::unique_lock beginning(beginning_);
+  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  const std::string xml = job->xml(), cookie = job->cookie();
+  drop_job(job, name_);
+  beginning.unlock();
+  if (const std::string reason = why_move_must_wait(name_); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
+  check_blocks();
+  replace_unsynced_file(notes_ / kHasBegun, "");
+  // QEMU skips the unplugged part of such memory.
+  if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
+  offered_xml_ = hardware_of(xml);
+  proto::DomainOffer offer;
+  offer.set_live_xml(OwnerLock::note_at_source(uri_, uuid_, notes_));
+  link_tag_ = random_id();
+  offer.set_link_tag(link_tag_);
+  disks_.add_to(offer);
+  *offer.mutable_variables() = variables::copy_of(offered_xml_);
+  offered_variables_ = offer.variables().content();
+  offer.set_xml(xml);
+  offer.set_cookie(cookie);
+  return offer.SerializeAsString();
+}
+
+// QEMU 8.1 and later would wait for the destination's leave to stop the guest, if both could.
+void Outgoing::accept(std::string_view answer) {
+  proto::DomainAnswer parsed;
+  if (!parsed.ParseFromArray(answer.data(), answer.size())) {
+    throw Error(Error::kCorrupt, "the destination's answer is garbled");
+  }
+  disks_.check_copies(parsed);
+  prepared_cookie_ = checked_cookie(without_line(parsed.cookie(), "<cap name='switchover-ack'"));
+}
+
+// Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
+std::optional<Duration> Outgoing::quiet_stop() {
+  cancel();
+  const std::lock_guard beginning(beginning_);
+  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  if (!job->is_running()) {
+    drop_job(job, name_);
+    return Duration();  // QEMU waited for its I/O when it stopped it
+  }
+  hold_.begin_quiet_stop();
+  const Time began = now();
+  job->suspend();
+  job->cancel();
+  const Duration stop = now() - began;
+  // A stop inside the job has another reason, so its user has suspended it since.
+  if (!job->is_running_or_suspended())
+    throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
+  hold_.end();
+  return stop;
+}
+
+bool Outgoing::has_begun() const { return std::filesystem::exists(notes_ / kHasBegun); }
+
+void Outgoing::get_ready() {
+  if (starts_late_) return;
+  const auto begun = begin_attempt();
+  if (!begun) {
+    attempt()->check();
+    return;
+  }
+  try {
+    if (begun->saver().read_ahead(/*is_suspended=*/!begun->was_running_at_begin()))
+      return begun->saver().narrow(memory_.process(), has_small_state(offered_xml_));
+  } catch (const Error& error) {
+    throw explain(*begun, error);
+  }
+  begun->note_stopped_early();
+  throw Error(Error::kFailed, "QEMU stopped the guest before it was asked to");
+}
+
+std::shared_ptr<Attempt> Outgoing::begin_attempt() {
+  const std::lock_guard beginning(beginning_);
+  std::unique_lock lock(mutex_);
+  if (attempt_) return nullptr;
+  auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
+  const std::string xml = begun->job().xml();
+  try {
+    const std::string reason = hardware_of(xml) != offered_xml_
+                                   ? "the domain was changed during its move"
+                                   : why_move_must_wait(name_);
+    if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
+    disks_.check_sizes();
+    images_.keep(disks_.check_unchanged(), link_tag_);
+  } catch (const Error&) {
+    drop_job(begun, name_);
+    throw;
+  }
+  begun->start(directory_, memory_.pages() * kPageSize, prepared_cookie_);
+  attempt_ = begun;
+  is_approaching_ = false;
+  lock.unlock();
+  check_blocks();
+  return begun;
+}
+
+// The stream also ends when the watch has cancelled the job, which then knows the better reason.
+Error Outgoing::explain(Attempt& failed, const Error& error) {
+  if (absl::StrContains(error.what(), "paused due to previous migration")) {
+    const std::lock_guard lock(mutex_);
+    saved_at_turn_ = count_processor_turns(memory_.process());
+    return {Error::kConflict, "{}", kSavedOnce};
+  }
+  try {
+    failed.check();
+  } catch (const Error& change) {
+    if (change.kind() == Error::kConflict) return change;
+  }
+  return error;
+}
+
+void Outgoing::check_blocks() {
+  if (std::string reason = why_blocks_are_unmovable(memory_); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
+}
+
+// libvirt shows no difference after `virsh resume` and `virsh suspend`, but the kernel does.
+std::string Outgoing::obstacle() {
+  const std::lock_guard lock(mutex_);
+  return saved_at_turn_ == count_processor_turns(memory_.process()) ? kSavedOnce : "";
+}
+
+// The job ends with its connection, since Confirm would undo a `virsh suspend` of that moment.
+std::string Outgoing::why_libvirt_refuses() {
+  constexpr Duration kTimeout = 10s;
+  const std::lock_guard trying(trying_);
+  const std::unique_lock beginning(beginning_, std::try_to_lock);
+  if (!beginning || hold_.exists() || has_lasting_job(name_)) return "";
+  try {
+    Connection::shared(uri_).call(
+        "asking libvirt whether it can migrate", "trial of " + uuid_, kTimeout,
+        [uri = uri_, uuid = uuid_](virConnectPtr) { const SourceJob job(uri, uuid); });
+  } catch (const Error& error) {
+    return has_lasting_job(name_) ? "" : error.what();
+  }
+  await_end_of_job(name_, 2s);
+  return "";
+}
+
+std::shared_ptr<Attempt> Outgoing::attempt() {
+  const std::lock_guard lock(mutex_);
+  if (!attempt_) throw Error(Error::kFailed, "the domain's migration has been cancelled");
+  return attempt_;
+}
+
+std::optional<Time> Outgoing::approach_pause(Time deadline) {
+  const bool is_late = starts_late_ && begin_attempt();
+  const auto current = attempt();
+  // QEMU opens its images again by their paths as it ends its stream. It is better not to come
+  // that far with one that has been replaced.
+  if (!is_late && (!is_approaching_ || now() > next_look_at_disks_)) {
+    disks_.check_unchanged();
+    next_look_at_disks_ = now() + kBetweenLooksAtDisks;
+  }
+  if (!std::exchange(is_approaching_, true)) {
+    if (is_late) current->allow_stop();
+    hold_.begin(current->check());
+    current->allow_stop();
+    approach_ends_ = now() + kMinApproachLimit + 1s * (memory_.pages() * kPageSize / kSlowestPass);
+  }
+  if (now() > approach_ends_) throw Error(Error::kFailed, "QEMU did not come to its pause");
+  try {
+    if (is_late)
+      current->saver().skip_reading_ahead(memory_.process(), has_small_state(offered_xml_));
+    return current->saver().catch_up(deadline);
+  } catch (const Error& error) {
+    throw explain(*current, error);
+  }
+}
+
+std::optional<Time> Outgoing::stopped_since() { return attempt()->saver().stopped_since(); }
+
+void Outgoing::pause() {
+  throttle_.set(0);  // QEMU waits for each processor to stop
+  const auto current = attempt();
+  try {
+    current->saver().wait_until_stopped();
+  } catch (const Error& error) {
+    throw explain(*current, error);
+  }
+}
+
+std::string Outgoing::save_device_state() {
+  const auto current = attempt();
+  StateSaver::State saved = current->finish();
+  const bool was_running = current->check();
+  current->end_watch();
+  if (was_running != hold_.was_running()) hold_.begin(was_running);
+  // The stream of a nearly empty guest can be over before its socket has been narrowed.
+  if (!saved.was_held && has_channels(offered_xml_)) {
+    throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
+  }
+  has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
+  pages_in_state_ = saved.pages;
+  proto::DomainState state;
+  state.set_stream(std::move(saved.stream));
+  state.set_cookie(std::move(saved.cookie));
+  state.set_was_running(was_running);
+  if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
+  if (auto copy = variables::copy_of(offered_xml_); copy.content() != offered_variables_)
+    *state.mutable_newer_variables() = std::move(copy);
+  close_latch(current, was_running);
+  on_saved();
+  return state.SerializeAsString();
+}
+
+// Before the root is sent, so that there is no moment in which this copy could run beside another.
+void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_running) {
+  const std::lock_guard lock(mutex_);
+  if (attempt_ != saved) throw Error(Error::kFailed, "the domain's migration has been cancelled");
+  is_latch_in_doubt_ = true;
+  const std::string refusal = latch_.close(was_running, &saved->job());
+  is_latch_in_doubt_ = false;
+  if (refusal.empty()) {
+    saved->job().outlast_daemon(memory_.process());
+    return read_only_.add();
+  }
+  latch_refusal_ =
+      "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;
+  latch_refused_until_ = now() + kRefusalStands;
+  throw Error(Error::kConflict, "{}", latch_refusal_);
+}
+
+std::string Outgoing::obstacle_of_latch() {
+  const std::lock_guard lock(mutex_);
+  return now() < latch_refused_until_ ? latch_refusal_ : "";
+}
+
+// Under `mutex_`.
+void Outgoing::open_latch() {
+  SourceJob* job = attempt_ ? &attempt_->job() : nullptr;
+  if (is_latch_in_doubt_) latch_.open_in_doubt(job);
+  is_latch_in_doubt_ = false;
+  if (hold_.exists()) latch_.open(job);
+}
+
+// The job ends with its connection, since Confirm would resume the domain.
+void Outgoing::abandon() {
+  const std::lock_guard lock(mutex_);
+  read_only_.remove();
+  open_latch();
+  if (const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr)) {
+    last->end_watch();
+    last->saver().interrupt();
+  }
+}
+
+void Outgoing::cancel() {
+  on_cancel();
+  const std::lock_guard lock(mutex_);
+  read_only_.remove();
+  open_latch();
+  if (!attempt_) return;
+  const bool stays_paused = attempt_->cancel();
+  if (attempt_->has_stopped_early()) starts_late_ = true;
+  const bool owes_a_suspend = attempt_->owes_a_suspend();
+  attempt_.reset();
+  if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
+  if (owes_a_suspend) hold_.begin_owing_a_suspend();
+  if (!hold_.exists()) images_.settle();  // or else whoever ends the hold does
+}
+
+void Outgoing::confirm(bool undefine) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr);
+  if (last) last->end_watch();
+  if (last) last->saver().interrupt();
+  try {
+    if (last && last->saver().has_performed()) return last->job().stop_domain(undefine);
+    // Commands may be waiting for the job, so there must be no moment without one.
+    if (!last && JobAnchor::exists(uuid_))
+      return SourceJob(uri_, uuid_, SourceJob::For::kInheriting).stop_domain(undefine);
+  } catch (const Error& error) {
+    // libvirtd has restarted.
+    spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);
+  }
+  SourceJob(uri_, uuid_, SourceJob::For::kKeeping).stop_domain(undefine);
+}
+
+}  // namespace gangway::libvirt

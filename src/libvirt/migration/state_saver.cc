@@ -1,0 +1,231 @@
+#include "libvirt/migration/state_saver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "libvirt/storage/detached.h"
+
+namespace gangway::libvirt {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
+constexpr uint64_t kBytesOfZeroPage = 9;  // in the stream
+// QEMU can be 2.5 times this far ahead of what has been read. That must be less than its devices
+// and their description: 76 KB for the barest q35 machine, and 18 KB for a microvm.
+constexpr size_t kNarrowSocketBytes = 24 * kKiB;
+constexpr size_t kNarrowestSocketBytes = 6 * kKiB;
+// On the return path: the destination has loaded everything. Only then does Perform return.
+constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
+
+// The thread may outlive its caller, if libvirtd hangs.
+std::future<std::string> perform(const std::shared_ptr<SourceJob>& job,
+                                 const std::shared_ptr<StreamSocket>& socket,
+                                 const std::string& prepared_cookie) {
+  return run_detached([job, socket, prepared_cookie] {
+    try {
+      return job->perform(socket->path(), prepared_cookie);
+    } catch (const Error&) {
+      // If libvirtd has died, QEMU would go on to stop the guest, and then wait for libvirtd.
+      socket->shut_down();
+      throw;
+    }
+  });
+}
+
+}  // namespace
+
+StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, uint64_t memory_bytes,
+                       const std::string& prepared_cookie)
+    : job_(std::move(job)),
+      socket_(std::make_shared<StreamSocket>(directory)),
+      performed_(perform(job_, socket_, prepared_cookie)),
+      filter_(memory_bytes) {}
+
+bool StateSaver::read_ahead(bool is_suspended) {
+  try {
+    socket_->accept();
+    // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
+    // limit after the job only if it is set after Perform has begun.
+    job_->set_downtime_limit(kDowntimeLimit);
+    const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
+    while (filter_.stage() == Stage::kHeader ||
+           (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
+      // QEMU may have written all of a nearly empty guest. That harms none that is suspended.
+      const bool is_careful = is_suspended && filter_.stage() == Stage::kHeader;
+      const std::string_view bytes = socket_->read(is_careful ? kKiB : SIZE_MAX);
+      if (bytes.empty()) filter_.check_complete();
+      filter_.feed(bytes);
+    }
+    return filter_.stage() == Stage::kRunning;
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+}
+
+void StateSaver::narrow(const guest::Process& qemu, bool state_is_small) {
+  try {
+    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+}
+
+// QEMU may stop the guest before it has heard of the limit, and answers only when it has been read.
+void StateSaver::skip_reading_ahead(const guest::Process& qemu, bool state_is_small) {
+  try {
+    socket_->accept();
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+  // The socket must be narrowed as soon as libvirtd has given it to QEMU.
+  for (const Time deadline = now() + Connection::kTimeout;;) {
+    try {
+      socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+      break;
+    } catch (const Error& error) {
+      if (now() > deadline || !is_performing_after(100us)) throw explain(error);
+    }
+  }
+  std::thread([job = job_] {
+    try {
+      job->set_downtime_limit(kDowntimeLimit);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }).detach();
+}
+
+std::optional<Time> StateSaver::stopped_since() {
+  const std::lock_guard lock(mutex_);
+  return progress_.has_stopped ? std::optional(progress_.last_running) : std::nullopt;
+}
+
+std::optional<Time> StateSaver::catch_up(Time deadline) {
+  if (!reading_.valid()) {
+    progress_ = {};
+    reading_ = std::async(std::launch::async, [this] { read_to_end(); });
+  }
+  std::unique_lock lock(mutex_);
+  const auto may_stop = [&] {
+    return progress_.has_caught_up || progress_.has_stopped || progress_.has_ended;
+  };
+  if (!changed_.wait_until(lock, deadline, may_stop)) return std::nullopt;
+  const Progress seen = progress_;
+  if (seen.has_stopped || seen.has_ended || is_released_) return seen.last_running;
+  // QEMU judges its speed by the last 100 ms, so after a wait it would go round for that long. With
+  // a guest that writes faster than QEMU sends, it would never stop.
+  // If QEMU stops by itself just now, the call may not return while QEMU is held.
+  suspending_ = std::async(std::launch::async, [this] {
+    try {
+      job_->suspend();
+    } catch (const Error&) {
+      interrupt();
+      throw;
+    }
+  });
+  return seen.last_running;
+}
+
+void StateSaver::wait_until_stopped() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return progress_.has_stopped || progress_.has_ended; });
+  const bool has_ended = progress_.has_ended;
+  lock.unlock();
+  if (has_ended) finish();  // which throws
+}
+
+void StateSaver::read_to_end() {
+  try {
+    std::optional<uint64_t> written_when_released;
+    for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
+      filter_.feed(bytes);
+      publish_progress(/*has_ended=*/false);
+      if (filter_.stage() >= Stage::kStopped && !written_when_released) {
+        hold_qemu();
+        written_when_released = socket_->bytes_written();
+      }
+      if (filter_.stage() != Stage::kComplete) continue;
+      was_held_ = written_when_released < socket_->bytes_written();
+      socket_->send(kLoaded);
+    }
+  } catch (const Error&) {
+    interrupt();
+    publish_progress(/*has_ended=*/true);
+    throw;
+  }
+  publish_progress(/*has_ended=*/true);
+}
+
+void StateSaver::hold_qemu() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return is_released_; });
+}
+
+void StateSaver::release_qemu() {
+  const std::lock_guard lock(mutex_);
+  is_released_ = true;
+  changed_.notify_all();
+}
+
+void StateSaver::interrupt() {
+  socket_->shut_down();
+  release_qemu();
+}
+
+void StateSaver::publish_progress(bool has_ended) {
+  const std::lock_guard lock(mutex_);
+  progress_.has_caught_up = filter_.has_caught_up();
+  progress_.has_stopped = filter_.stage() >= Stage::kStopped;
+  progress_.has_ended = has_ended;
+  if (!progress_.has_stopped) progress_.last_running = now();
+  if (progress_.has_caught_up || progress_.has_stopped || has_ended) changed_.notify_all();
+}
+
+StateSaver::State StateSaver::finish() {
+  release_qemu();
+  std::string stream;
+  if (suspending_.valid()) suspending_.get();
+  try {
+    reading_.get();
+    stream = filter_.result();
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+  has_performed();
+  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_,
+          filter_.pages_in_result()};
+}
+
+// If Perform had failed first, that is why the stream has ended.
+Error StateSaver::explain(const Error& error) {
+  constexpr Duration kWait = 200ms;
+  interrupt();
+  try {
+    if (performed_.wait_for(kWait) == std::future_status::ready) performed_.get();
+  } catch (const Error& other) {
+    return {error.kind(), "{}; {}", error.what(), other.what()};
+  }
+  return error;
+}
+
+bool StateSaver::has_performed() const {
+  std::unique_lock lock(mutex_);
+  const std::shared_future<void> suspending = suspending_;
+  lock.unlock();
+  if (suspending.valid()) suspending.wait();  // or it could pause a guest that has been resumed
+  if (performed_.wait_for(Connection::kTimeout) != std::future_status::ready) {
+    throw Error(Error::kUnknown, "libvirtd did not end the domain's migration in {}",
+                format_duration(Connection::kTimeout));
+  }
+  try {
+    performed_.get();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,113 @@
+#include "libvirt/qemu/ram_blocks.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "guest/process/procfs.h"
+#include "libvirt/qemu/stream.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// QEMU's own record of a block, from the field that points to its memory. It has had this form
+// since QEMU 3.1.
+struct QemuRamBlock {
+  uint64_t address;
+  uint64_t unused[2];
+  uint64_t bytes;
+  uint64_t max_bytes;
+  uint64_t on_resize;
+  uint32_t flags;
+  char name[256];
+};
+
+// Returns where the process's allocator may keep small objects, its main heap first.
+std::vector<guest::Block> find_heaps(const guest::Process& qemu,
+                                     const std::vector<guest::Block>& ram) {
+  constexpr uint64_t kMaxHeapBytes = 512 * kMiB;
+  std::vector<guest::Block> heaps;
+  for (const auto& region :
+       guest::procfs::parse_maps(guest::procfs::read(qemu.pid(), "maps").value_or(""))) {
+    const guest::Block heap{region.begin, region.end - region.begin};
+    const auto is_ram = [&](const guest::Block& block) {
+      return heap.address - block.address < block.bytes;
+    };
+    if (!region.writable || heap.bytes > kMaxHeapBytes || std::ranges::any_of(ram, is_ram))
+      continue;
+    if (region.name == "[heap]") heaps.insert(heaps.begin(), heap);
+    if (region.name.empty()) heaps.push_back(heap);
+  }
+  return heaps;
+}
+
+// A heap may have shrunk or gone since it was listed. What it has lost reads as zeros.
+Buffer copy_of_heap(const guest::Process& qemu, const guest::Block& heap) {
+  const guest::ProcessMemory memory(qemu, {heap});
+  Buffer copy(heap.bytes);
+  const auto try_to_read = [&](guest::PageRange range) {
+    const MutableBytes into =
+        copy.span().subspan(range.begin * kPageSize, (range.end - range.begin) * kPageSize);
+    try {
+      memory.read(numbers_in(range), into);
+      return true;
+    } catch (const Error&) {
+      if (!qemu.is_alive()) throw;
+      std::ranges::fill(into, 0);
+      return false;
+    }
+  };
+  const auto pages = static_cast<PageNumber>(memory.pages());
+  if (try_to_read({0, pages})) return copy;
+  for (PageNumber page = 0; page < pages; ++page) try_to_read({page, page + 1});
+  return copy;
+}
+
+// Returns the names of these blocks, by address. The monitor would tell neither: libvirt keeps it
+// to itself, and it does not answer while a domain is arriving. So this looks for QEMU's records,
+// which it knows by their address and by two sizes.
+std::map<uint64_t, std::string> find_names(const guest::Process& qemu,
+                                           const std::vector<guest::Block>& blocks) {
+  std::map<uint64_t, std::set<std::string>> found;
+  for (const guest::Block& heap : find_heaps(qemu, blocks)) {
+    const Buffer copy = copy_of_heap(qemu, heap);
+    for (size_t at = 0; at + sizeof(QemuRamBlock) <= copy.size(); at += alignof(QemuRamBlock)) {
+      const guest::Block seen{load<uint64_t>(copy.data() + at),
+                              load<uint64_t>(copy.data() + at + offsetof(QemuRamBlock, max_bytes))};
+      if (seen.bytes <= kMaxSmallBlockBytes || std::ranges::count(blocks, seen) == 0) continue;
+      const auto record = load<QemuRamBlock>(copy.data() + at);
+      const std::string name(record.name, ::strnlen(record.name, sizeof record.name));
+      if (record.bytes == seen.bytes && !name.empty()) found[seen.address].insert(name);
+    }
+    if (found.size() == blocks.size()) break;
+  }
+
+  std::map<uint64_t, std::string> names;
+  std::set<std::string> distinct;
+  for (const auto& [address, candidates] : found) {
+    if (candidates.size() == 1) distinct.insert(names[address] = *candidates.begin());
+  }
+  if (distinct.size() != blocks.size()) {
+    throw Error(Error::kFailed, "it has RAM blocks of equal size, and their names were not found");
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<guest::Block> find_large_blocks(const guest::Process& qemu) {
+  std::vector<guest::Block> blocks = guest::find_ram_blocks(qemu);
+  std::erase_if(blocks,
+                [](const guest::Block& block) { return block.bytes <= kMaxSmallBlockBytes; });
+  if (blocks.empty()) throw Error(Error::kNotFound, "process {} has no RAM blocks", qemu.pid());
+  std::ranges::sort(blocks, std::greater(), &guest::Block::bytes);
+  if (std::ranges::adjacent_find(blocks, {}, &guest::Block::bytes) == blocks.end()) return blocks;
+  const auto names = find_names(qemu, blocks);
+  std::ranges::sort(blocks, {}, [&](const guest::Block& block) {
+    return std::pair(~block.bytes, names.at(block.address));
+  });
+  return blocks;
+}
+
+}  // namespace gangway::libvirt

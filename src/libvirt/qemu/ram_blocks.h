@@ -1,0 +1,13 @@
+#pragma once
+
+#include "guest/process/process_memory.h"
+
+namespace gangway::libvirt {
+
+// Returns the RAM blocks of a QEMU process that Gangway moves itself (see stream.h): the largest
+// first, and those of one size by name. Every instance of a domain thus has them in the same order.
+// Their addresses would not do: with two NUMA nodes swapped, every page would pass its check, and
+// the guest would be wrong. It blocks, and throws Error.
+std::vector<guest::Block> find_large_blocks(const guest::Process& qemu);
+
+}  // namespace gangway::libvirt

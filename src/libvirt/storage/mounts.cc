@@ -1,0 +1,68 @@
+#include "libvirt/storage/mounts.h"
+
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "libvirt/storage/detached.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr Duration kHangsAfter = 3s;
+
+using Lookup = std::shared_future<std::optional<FileId>>;
+
+// By device: a lookup that has taken too long. No other is begun there until it has ended.
+struct Overdue {
+  std::mutex mutex;
+  std::map<dev_t, Lookup> lookups;
+};
+
+bool has_ended(const Lookup& lookup, Duration wait) {
+  return lookup.wait_for(wait) == std::future_status::ready;
+}
+
+}  // namespace
+
+Mounts::Mounts() {
+  std::ifstream lines("/proc/self/mountinfo");
+  for (std::string line; std::getline(lines, line);) {
+    std::string skipped, point;
+    unsigned major = 0, minor = 0;
+    char colon = 0;
+    std::istringstream(line) >> skipped >> skipped >> major >> colon >> minor >> skipped >> point;
+    const auto is_type = [&](const char* type) { return line.find(type) != std::string::npos; };
+    const auto types = {" - nfs", " - cifs", " - smb", " - ceph", " - fuse", " - 9p", " - lustre"};
+    mounts_[point] = {makedev(major, minor), std::ranges::any_of(types, is_type)};
+  }
+}
+
+Path Mounts::point_above(const Path& path) const {
+  for (Path above = path; above.has_relative_path(); above = above.parent_path()) {
+    if (mounts_.contains(above)) return above;
+  }
+  return {};
+}
+
+std::optional<FileId> Mounts::file_id_beside(const Path& path, dev_t other) const {
+  const auto found = mounts_.find(point_above(path));
+  if (found == mounts_.end() || !found->second.may_hang || found->second.device == other)
+    return file_id(path);
+  static Overdue& overdue = *new Overdue;  // threads may outlive the statics
+  const dev_t device = found->second.device;
+  std::unique_lock lock(overdue.mutex);
+  if (const auto old = overdue.lookups.find(device); old != overdue.lookups.end()) {
+    if (!has_ended(old->second, 0s)) return std::nullopt;
+    overdue.lookups.erase(old);
+  }
+  lock.unlock();
+  const Lookup lookup = run_detached([path] { return file_id(path); });
+  if (has_ended(lookup, kHangsAfter)) return lookup.get();
+  lock.lock();
+  overdue.lookups[device] = lookup;
+  return std::nullopt;
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,29 @@
+// This host's mounts, of which any on the network may hang. Any thread may call.
+#pragma once
+
+#include <map>
+
+#include "libvirt/storage/identity.h"
+
+namespace gangway::libvirt {
+
+class Mounts {
+ public:
+  Mounts();  // it touches none of them
+
+  // The innermost mount point in the path as it is written, but for the root. Empty if it has none.
+  Path point_above(const Path& path) const;
+
+  // As file_id(), for a file that is to be compared with one on the device `other`. It waits only a
+  // moment for a network mount of another device: if that hangs, it has not given that other file.
+  std::optional<FileId> file_id_beside(const Path& path, dev_t other) const;
+
+ private:
+  struct Mount {
+    dev_t device = 0;
+    bool may_hang = false;
+  };
+  std::map<Path, Mount> mounts_;
+};
+
+}  // namespace gangway::libvirt

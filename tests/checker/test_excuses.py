@@ -1,9 +1,11 @@
-"""Rules 8, 11 and 14 pass what is right, and still catch what differs from it in one fact."""
+"""Rules 8, 11 and 38 pass what is right, and still catch what differs from it in one fact."""
+
+from dataclasses import replace
 
 import pytest
 
 from independent import rules
-from independent.record import Fault
+from independent.record import Call, Fault
 from test_rules import GUEST, change, honest, last, line, stall, undo_the_handover
 
 
@@ -28,9 +30,11 @@ def restore_before_it_ran_there(record, fault):
     change(last(record, "events").reply[0], unix_ms=17_900, text="on r1-h1, from its instance")
 
 
-def export_a_domain(record, sha256):
-    change(line(record, 1), image_sha256="large blocks")
-    change(last(record, "vm export-image").reply, sha256=sha256)
+def boot_a_domain(record, started="linux-1", host=None, seconds_before=1):
+    first = line(record, 0)
+    record.guests["linux-1"] = [first, replace(first, at=50, pid=9)]
+    begin = 50 - seconds_before
+    record.calls.append(Call("virsh start", [started, host or first.host], begin, begin + 2, 0))
 
 
 CASES = {
@@ -56,8 +60,10 @@ CASES = {
     ),
     "destination lost": (11, False, lambda r: restore_before_it_ran_there(r, "power-loss")),
     "destination not lost": (11, True, lambda r: restore_before_it_ran_there(r, "kill")),
-    "a domain's large blocks": (14, False, lambda r: export_a_domain(r, "large blocks")),
-    "other bytes of a domain": (14, True, lambda r: export_a_domain(r, "other")),
+    "a domain that was started": (38, False, boot_a_domain),
+    "another domain was started": (38, True, lambda r: boot_a_domain(r, started="linux-2")),
+    "it was started on another host": (38, True, lambda r: boot_a_domain(r, host="r2-h2")),
+    "it was started long before": (38, True, lambda r: boot_a_domain(r, seconds_before=20)),
 }
 
 

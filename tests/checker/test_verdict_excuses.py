@@ -135,7 +135,7 @@ def test_a_definition_that_an_interrupted_virsh_has_left_is_excused():
     ids=str,
 )
 def test_any_other_second_definition_is_not(facts):
-    assert leftovers(**facts) == ["B4 H3"]
+    assert leftovers(**facts) == ["B4 H3 K1"]
 
 
 def is_excused(hung=("a", "b"), fault="hung-disk", until=60, again=("a", "c"), commits=()):

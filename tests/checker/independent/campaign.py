@@ -306,6 +306,7 @@ class Campaign:
                 self.lab.call("vm create", self.define(f"extra-{self.extras}"))
 
     def healthy(self):
+        self.lab.start_stopped_domains()
         status = self.lab.call("status")[1]
         return (
             status
@@ -326,7 +327,9 @@ class Campaign:
             expected = [[vm["host"], last.get("pid")]]
             if processes.pop(vm["name"], []) != expected or last["event"] == "pause":
                 return None
-        return not processes and all(vm["state"] == "running" for vm in vms) and vms
+        domains = {file.stem for file in self.lab.folder.glob("guests/linux*.jsonl")}
+        running = {vm["name"] for vm in vms if vm["state"] == "running"}
+        return not processes and len(running) == len(vms) and domains <= running and vms
 
     def ask_for_history(self):
         for drain in self.lab.call("drains list")[1] or []:

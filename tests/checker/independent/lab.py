@@ -119,6 +119,16 @@ class Lab:
                 found.setdefault(name, []).append([host["name"], *(name in s for s in subsets)])
         return found
 
+    def start_stopped_domains(self):
+        """As an administrator does after a loss of power, but on every host, of which one may obey."""
+        names = {file.name.split(".")[0] for file in self.folder.glob("guests/linux*.jsonl")}
+        for name in sorted(names - self.guest_processes().keys()):
+            for host in self.layout()["hosts"]:
+                begin, line = time.monotonic(), ["virsh", "-c", host["libvirt_uri"], "start", name]
+                if subprocess.run(line, capture_output=True, timeout=120).returncode == 0:
+                    call = dict(verb="virsh start", arguments=[name, host["name"]], begin=begin)
+                    self.note("calls", dict(call, end=time.monotonic(), status=0, reply=None))
+
     def guest_processes(self):
         """{guest: [[host, pid]]}, from /proc."""
         found = {}

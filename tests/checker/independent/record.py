@@ -41,7 +41,6 @@ class Line:
     sha256: str | None = None
     loaded: bool = False
     quiet: bool = False  # the end of a stop that only let I/O finish
-    image_sha256: str | None = None  # of a domain's large RAM blocks, which are all that it exports
 
     @classmethod
     def of(cls, line):
@@ -52,7 +51,6 @@ class Line:
             line.get("sha256"),
             line.get("loaded", False),
             line.get("quiet", False),
-            line.get("image_sha256"),
         )
 
     @property

@@ -53,14 +53,15 @@ class AimedAtGuests(Rounds):
         self.insist("prune", "POST /v1/images/prune", {"guests": names}, names=names, age=0)
         time.sleep(12)
 
-    def lose_a_host(self):
+    def lose_a_host(self, confirm=True):
         """Cuts the power of a host with guests. Returns it, and the guests that nobody deletes."""
         places = {
             name: copies[0][0]
             for name, copies in self.inventory()["processes"].items()
             if len(copies) == 1 and not name.startswith("extra")
         }
-        self.strike("power-loss", host := self.random.choice(sorted(places.values())))
+        host = self.random.choice(sorted(places.values()))
+        self.strike("power-loss", host, confirm=confirm)
         return host, [name for name in places if places[name] == host]
 
     def has_process(self, name):
@@ -87,12 +88,9 @@ class AimedAtGuests(Rounds):
         self.finish(drain)
 
     def write_off_a_host(self):
-        """With no probe, a dead host is confirmed off, cordoned and forgotten. Then it returns."""
+        """A dead host is confirmed off by hand, cordoned and forgotten. Then it returns."""
         self.imaged()
-        probe = self.lab.layout.power_probe
-        script = probe.read_text()
-        probe.write_text("#!/bin/sh\nexit 1\n")
-        host, lost = self.lose_a_host()
+        host, lost = self.lose_a_host(confirm=False)
         if not host.endswith("h04"):  # another client cordons those
             self.drained.add(host)
             self.cordon([host], True)
@@ -101,7 +99,6 @@ class AimedAtGuests(Rounds):
         self.strike("kill", "coordinator", 2)
         self.await_restarts(host, lost, self.has_process)
         wait_for(lambda: obeys("forget"))
-        probe.write_text(script)
         drain = self.begin_drain([self.by_load()[0]], 20)
         self.strike("kill", "coordinator", 2)
         self.lab.command("undo", "power-loss")
@@ -172,7 +169,7 @@ class AimedAtDomains(Domains):
             self.cordon([host], False)
 
     def migrate_and_lose_power(self):
-        """If the domain is ever in no record, the power fails then."""
+        """If the domain is ever in no list, the power fails then."""
         name, host = self.running_alone()
         for _ in range(6):
             old, host, deadline = host, self.migrate_next_door(name, host), now() + 10

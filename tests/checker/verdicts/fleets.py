@@ -1,5 +1,5 @@
 """Domains that write to their disks and check them, owners who also take snapshots, run block
-jobs, save and tune them, and hosts that stay off until their domains run elsewhere."""
+jobs, save and tune them, and hosts that stay off for a while."""
 
 import contextlib
 import json
@@ -116,26 +116,16 @@ class Fleets(Domains):
                     written, wrong, failed = counts(hosts.domain(host, name))
                     self.saw("writer", guest=name, written=written, wrong=wrong, failed=failed)
 
-    def runs_elsewhere(self, name, host):
-        """The spare copy of a move does not count."""
-        others = set(qemu_processes(self.lab, name).values()) - {host}
-        return any(
-            vm["name"] == name and vm["host"] in others and vm["state"] in ("running", "suspended")
-            for vm in self.vms()
-        )
-
     def outage(self):
         """The busiest host goes off soon after its owners' last change, and stays off."""
         self.hush()
         time.sleep(self.random.uniform(1, 2))
         places = {name: set(qemu_processes(self.lab, name).values()) for name in self.NAMES}
         host = max(self.uris, key=lambda host: sum(host in each for each in places.values()))
-        lost = [name for name in self.NAMES if host in places[name]]
         self.strike("power-loss", host)
         if self.random.random() < 0.3:
             self.strike("kill", self.random.choice(["coordinator", *CONTROL]), 3)
-        self.await_restarts(host, lost, lambda name: self.runs_elsewhere(name, host))
-        self.meant |= {name: "running" for name in lost if places[name] == {host}}
+        time.sleep(15)  # in which nothing may boot its domains
         self.quiet.clear()
         time.sleep(3)
         self.lab.command("undo")

@@ -193,8 +193,9 @@ misreport("H7", "hooks", {}, runs=[])
 misreport("H9", "checkup", dict(status=0), safe=False)
 misreport("H9", "trials", {}, left=["gangway-trial-1"])
 misreport("E13", "outcome", dict(promises="E13"), got=1)
+misreport("K1", "outcome", dict(promises="K1 A6"), got=False)
 misreport("E9", "own-cap", {}, cap=10**6)
-misreport("C4", "outage", {}, down={"dom-1": ""})
+misreport("C4", "outage", {}, down={"web-0001": ""})
 misreport("A1", "writer", {}, wrong=1)
 
 
@@ -204,17 +205,10 @@ def a_domain_resumes_changed(r):
     arrivals(r)[0][1]["sha256"] = "0"
 
 
-@lie("C1")
-def no_host_of_a_domain_had_failed(r):
-    assert r["domains"] and Story(r).restarts
-    r["lab"] = [e for e in r["lab"] if "do" not in e]
-
-
-@lie("C6")
-def reboots_of_domains_have_no_events(r):
-    assert r["domains"] and Story(r).restarts
-    for call in calls(r, "events"):
-        call["reply"]["events"] = [e for e in call["reply"]["events"] if e["kind"] != "rebooted"]
+@lie("K2")
+def nobody_had_started_a_domain(r):
+    assert any(act["verb"] == "start" and act["ok"] for act in r["acts"])
+    r["acts"] = [act for act in r["acts"] if act["verb"] != "start"]
 
 
 @lie("H1")

@@ -79,7 +79,7 @@ NEEDS = {
     "H1": "virsh-destroy virsh-migrate",
     "H2": "virsh-suspend domain-commits",
     "H3": "virsh-desc domain-commits",
-    "H4": "domain-restarts lasting_outages",
+    "H4": "virsh-autostart lasting_outages",
     "H5": "saw-must-stay; not what a destination lacks",
     "H6": "domains-on-drained-hosts; not the list of inactive ones",
     "H7": "saw-hooks saw-veto",
@@ -103,6 +103,11 @@ NEEDS = {
     "J10": "campaign-commits",
     "J11": "campaign-commits",
     "J12": "campaign-commits",
+    "K1": "lasting_outages drain_with_power_loss; not firmware variables or TPMs",
+    "K2": "lasting_outages reboot_without_gangway",
+    "K3": "lose_the_winner",
+    "K4": "definition; only the store's copy",
+    "K5": "virsh-destroy virsh-migrate; not the naming of silent hosts",
 }
 
 
@@ -114,7 +119,7 @@ def in_record(s):
     found.update(f"saw-{sight['kind']}" for sight in s.r.get("sights", ()))
     kind = "" if s.r["members"] else "domain-"
     found[f"{kind}commits"] = sum(map(len, s.commits.values()))
-    found[f"{kind}restarts"] = len(s.restarts)
+    found["restarts"] = len(s.restarts)
     lasts = [sightings[-1][1] for sightings in s.sightings.values()]
     spans = [(s.at(d["started_unix_ms"]), d) for d in lasts if d["moves"]["committed"]]
     found.update(

@@ -33,15 +33,6 @@ class Operators(Intruders):
             self.expect("F9", f"errors in the form of {route}", [], [e.message for e in errors])
         return status, reply
 
-    def expect(self, promises, what, wanted, got):
-        self.saw("outcome", promises=promises, what=what, wanted=wanted, got=got)
-
-    def soon(self, seconds, condition):
-        deadline = now() + seconds
-        while not condition() and now() < deadline:
-            time.sleep(0.5)
-        return bool(condition())
-
     def plan(self, rack, *options):
         words = ["drain", rack, "--dry-run", "--max-pause", "5s", *options]
         return self.cli("plan", *words, places=[rack])

@@ -171,6 +171,23 @@ class Domains(Recorder):
     def settled(self, vms, status):
         return super().settled(vms, status) and time.sleep(1.5) is None
 
+    def rest(self):
+        """The owners then start what a loss of power has stopped."""
+        super().rest()
+        reports = [
+            call["reply"] for call in self.r["calls"] if call["op"] == "report" and call["ok"]
+        ]
+        moved = {
+            m["guest"] for each in reports for m in each["moves"] if m["outcome"] == "COMMITTED"
+        }
+        for name, found in self.r["rests"][-1]["libvirt"].items():
+            if name in moved:
+                saved = self.cli("definition", "vm", "definition", name)["reply"]
+                self.expect("K4", f"the saved definition of {name}", True, name in str(saved))
+            if len(found["copies"]) == 1 and not found["qemus"] and self.meant[name] != "shut off":
+                is_started = self.act(name, *found["copies"], "state", "running", ["start", name])
+                self.expect("K1 A6", f"whether `virsh start {name}` works", True, is_started)
+
     def inventory(self):
         hosts, found = Hosts(self.lab), {}
         for name in self.NAMES:

@@ -40,7 +40,7 @@ class Recorder(Client):
 
     # ---- Striking
 
-    def strike(self, do, target, seconds=None):
+    def strike(self, do, target, seconds=None, confirm=True):
         line = [
             BIN / "gangway-lab",
             "strike",
@@ -50,6 +50,7 @@ class Recorder(Client):
             target,
             "--wait",
             "2s",
+            *["--no-confirm"] * (not confirm),
         ]
         done = subprocess.run(
             line + (["--for", f"{round(seconds * 1000)}ms"] if seconds else []),
@@ -150,6 +151,15 @@ class Recorder(Client):
             yield
         finally:
             del self.steps[token]
+
+    def expect(self, promises, what, wanted, got):
+        self.saw("outcome", promises=promises, what=what, wanted=wanted, got=got)
+
+    def soon(self, seconds, condition):
+        deadline = now() + seconds
+        while not (is_true := bool(condition())) and now() < deadline:
+            time.sleep(0.5)
+        return is_true
 
     def logs(self):
         return {file.name[:-6]: read_lines(file) for file in self.lab.layout.guests.glob("*.jsonl")}

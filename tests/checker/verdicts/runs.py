@@ -63,7 +63,7 @@ RUNS = {
     "known-domains": (
         Sites,
         "suspend_in_the_pause replace_a_disk_in_the_pause edit_behind_a_dead_daemon"
-        " resume_the_held_copy remove_the_guard",
+        " resume_the_held_copy reboot_without_gangway lose_the_winner",
     ),
 }
 

@@ -14,7 +14,7 @@ from harness import wait_for
 from virt import Hosts, qemu_processes
 
 from .aimed import AimedAtDomains
-from .client import now, thread
+from .client import CONTROL, now, thread
 
 
 class Sites(AimedAtDomains):
@@ -141,7 +141,7 @@ class Sites(AimedAtDomains):
 
         watch(meanwhile, cannot | forged)
         self.strike("power-loss", home)
-        watch(lambda: time.sleep(20), ["managed", *forged])  # the other may be restarted
+        watch(lambda: time.sleep(20), cannot | forged)
         self.lab.command("undo")
         time.sleep(10)
         strayed = sorted(name for name, host in seen if host and host != home)
@@ -198,11 +198,7 @@ class Sites(AimedAtDomains):
 
     def resume_the_held_copy(self):
         with self.held_in_a_move("resumed") as (name, host, drain):
-            ends = qemu_processes(self.lab, name).values()
-            for other in self.uris.keys() - set(ends):
-                self.strike("kill", other)  # so no mirror lets the move commit
-        time.sleep(1)
-        self.strike("kill", host)
+            self.strike("kill", host)
         time.sleep(1)
         owner = thread(self.act, name, host, "state", "running", ["resume", name])
         time.sleep(3)
@@ -210,19 +206,32 @@ class Sites(AimedAtDomains):
         owner.join()
         self.await_drain(drain)
 
-    def remove_the_guard(self):
-        """Play it last, since it takes the power probe away."""
+    def reboot_without_gangway(self):
+        """The host's daemon cannot start, and no control host runs."""
         name, host = self.running_alone()
         self.act(name, host, "autostart", True, ["autostart", name])
-        self.lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
-        time.sleep(4)
+        config = self.lab.layout.host(host).config
+        settings = config.read_text()
+        for each in (*CONTROL, host):
+            self.strike("power-loss", each)
+        config.unlink()
+        os.mkfifo(config)  # at which the daemon waits
+        self.lab.command("undo", "power-loss", host)
+        runs = self.soon(60, lambda: Hosts(self.lab).copies(name)[host].state == "running")
+        self.expect("K2", f"whether {name} autostarts while Gangway is down", True, runs)
         self.strike("kill", host)
-        (hook := self.lab.layout.host(host).libvirt / "etc/hooks/qemu.d/gangway").unlink()
-        subprocess.run(["sync", hook.parent], check=True)
-        self.strike("power-loss", host)
-        wait_for(
-            lambda: time.sleep(1) or self.cli("off", "host", "confirm-off", host)["status"] == 0
-        )
-        time.sleep(15)
-        self.lab.command("undo", "power-loss")
-        time.sleep(15)
+        config.unlink()
+        config.write_text(settings)
+
+    def lose_the_winner(self):
+        with self.held_in_a_move("resumed") as (name, source, drain):
+            (winner,) = set(qemu_processes(self.lab, name).values()) - {source}
+            self.strike("power-loss", winner, confirm=False)
+        listed = lambda: str([vm for vm in self.vms() if vm["name"] == name])
+        is_told = self.soon(60, lambda: f"host confirm-off {winner}" in listed())
+        self.expect("K3", f"whether the list says how to get {name} back", True, is_told)
+        self.soon(60, lambda: self.cli("off", "host", "confirm-off", winner)["status"] == 0)
+        starts = self.soon(60, lambda: self.act(name, source, "state", "running", ["start", name]))
+        self.expect("K3", f"whether {name} can then be started at its source", True, starts)
+        self.lab.command("undo")
+        self.await_drain(drain)

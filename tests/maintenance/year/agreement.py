@@ -50,7 +50,8 @@ def _compare(cluster):
     _compare_processes(cluster)
     cluster.may_be_listed = set(vms)
     for name, vm in vms.items():
-        cluster.model.guests[name].epoch = vm["epoch"]
+        if vm["kind"] == "emulated":
+            cluster.model.guests[name].epoch = vm["epoch"]
 
 
 def _follow_restarts(model, vms):
@@ -86,8 +87,7 @@ def _compare_guests(model, vms):
         require(vm["epoch"] >= guest.epoch, f"the epoch of {guest.name} is below {guest.epoch}")
         require(vm["unmovable"] or not guest.manager, f"{guest.name} has a manager, yet may move")
         holders = set(vm["image_hosts"])
-        if not (guest.is_domain and model.open_drains()):
-            require_equal(f"replicas of {guest.name}", len(holders), COPIES * bool(guest.image))
+        require_equal(f"replicas of {guest.name}", len(holders), COPIES * bool(guest.image))
         require(not holders & set(safe), f"{guest.name} has a replica on a safe host: {holders}")
 
 

@@ -121,9 +121,9 @@ class Cluster:
         require(may_fail or not done.returncode, f"virsh {verb} on {host} fails: {done.stderr}")
         return not done.returncode
 
-    def strike(self, fault, target):
+    def strike(self, fault, target, *options):
         """Returns the hosts that it struck."""
-        hosts = self.lab.command("strike", fault, target)
+        hosts = self.lab.command("strike", fault, target, *options)
         self.note(f"struck {fault} {target}: {' '.join(hosts)}")
         self.counts[f"fault {fault}"] += 1
         for drain in self.model.open_drains():

@@ -204,8 +204,7 @@ def prune(cluster, everything=False):
         named = cluster.pick(guests)
         words, pruned = [named.name], [named] * bool(named.image)
     images = cluster.gangway("image prune", *words)["images"]
-    if not cluster.model.open_drains():  # or domains have images too
-        require_equal("images pruned", images, len(pruned))
+    require_equal("images pruned", images, len(pruned))
     for guest in pruned:
         guest.image = None
 

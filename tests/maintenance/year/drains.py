@@ -128,8 +128,8 @@ def follow_moves(cluster):
             closed = move["destination"] in model.hosts_in([place])
             require(not closed or move["handed_over_unix_ms"] <= since, f"past a cordon: {move}")
         guest.arrive(move["destination"])
-        guest.epoch += 1
         if not guest.is_domain:
+            guest.epoch += 1
             guest.image = cluster.logs.last_arrival(guest.name, guest.host)["sha256"]
             guest.image_unix_ms = move["opened_unix_ms"], move["decided_unix_ms"]
     model.note_what_open_drains_may_do()

@@ -5,7 +5,7 @@ import time
 from . import agreement, commands, virsh
 
 from .cluster import eventually, require, require_equal
-from .model import NOTICE_MS, RUNNING, now_ms
+from .model import RUNNING
 
 
 _OUTAGES = ("power-loss", "wipe", "stale-disk")
@@ -41,22 +41,20 @@ def passing_fault(cluster):
     cluster.undo(fault, target)
 
 
-def switch_off(cluster, hosts, fault="power-loss", before_recovery=None):
-    """Promise 3: each guest there is restored if it has an image, and otherwise rebooted."""
+def switch_off(cluster, hosts, fault="power-loss", confirm=None):
+    """Promise 3: an emulated guest there is restored if it has an image, and otherwise rebooted.
+    A domain stays off. The lab says that the hosts are off, unless `confirm` is there to do so."""
     model = cluster.model
     guests = model.listed(hosts) if hosts else []
-    if guests:
-        touched = max(cluster.touched_ms.get(guest.name, 0) for guest in guests)
-        time.sleep(max(0, touched + NOTICE_MS - now_ms()) / 1000)
     for guest in guests:
         cluster.logs.note_killed(guest.name)
     for host in hosts:
-        cluster.strike(fault, host)
+        cluster.strike(fault, host, *["--no-confirm"] * bool(confirm))
     model.off.update(hosts)
-    if before_recovery:
-        before_recovery()
+    if confirm:
+        confirm()
     for guest in guests:
-        if guest.manager:
+        if guest.is_domain:
             model.stop(guest)
         else:
             _expect_restart(cluster, guest)
@@ -68,7 +66,6 @@ def _expect_restart(cluster, guest):
     model = cluster.model
     guest.may_restart_on = {h for h in model.hosts if not model.cordoned(h)} | {guest.host}
     guest.host, guest.state, guest.epoch = None, RUNNING, guest.epoch + 1
-    guest.may_be_refused = False
     model.restarts.append(("restored" if guest.image else "rebooted", guest.name))
     if guest.image:
         cluster.logs.expect_restore(guest.name, guest.image)
@@ -111,7 +108,7 @@ def lose_a_host(cluster):
 
 
 def _switch_off_unseen(cluster, host):
-    """The power probe cannot tell, so no guest may be restarted before `host confirm-off`."""
+    """No guest may be restarted before `host confirm-off`."""
 
     def confirm():
         hosts = lambda: {each["name"]: each for each in cluster.ask("host list")}
@@ -121,11 +118,7 @@ def _switch_off_unseen(cluster, host):
             cluster.logs.read(guest.name)
         cluster.gangway("host confirm-off", host)
 
-    probe = cluster.layout.power_probe
-    text = probe.read_text()
-    probe.write_text("#!/bin/sh\nexit 1\n")
-    switch_off(cluster, [host], before_recovery=confirm)
-    probe.write_text(text)
+    switch_off(cluster, [host], confirm=confirm)
 
 
 def lose_a_guest_and_its_image(cluster):

@@ -24,10 +24,10 @@ class Guest:
     tenant: str = ""
     isolated: bool = False
     group: str = ""
-    epoch: int = 0  # the least that it may have
     started_ms: float = field(default_factory=now_ms)
-    may_restart_on: set[str] = field(default_factory=set)
     # Of an emulated guest:
+    epoch: int = 0  # the least that it may have
+    may_restart_on: set[str] = field(default_factory=set)
     image: str | None = None  # the SHA-256 of its memory at its last committed pause
     image_unix_ms: tuple[int, int] = (0, 0)  # that pause was between these times
     # Of a domain:

@@ -91,7 +91,7 @@ def save_and_restore(cluster):
     if guest := _pick(cluster, RUNNING, only=lambda each: each.persistent):
         cluster.virsh(guest.host, "managedsave", guest.name)
         cluster.virsh(guest.host, "start", guest.name)
-        guest.epoch, guest.started_ms = 0, now_ms()
+        guest.started_ms = now_ms()
 
 
 def undefine(cluster, guest=None):
@@ -158,7 +158,7 @@ def migrate(cluster):
         options.append("--undefinesource")
     cluster.virsh(guest.host, "migrate", guest.name, cluster.libvirt.uris[host], *options)
     guest.arrive(host)
-    guest.autostart, guest.epoch = False, 0
+    guest.autostart = False
     cluster.model.may_end_safety([host])
 
 

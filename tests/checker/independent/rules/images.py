@@ -10,12 +10,12 @@ RETURN = 5  # seconds after a fault has been undone in which its host may still 
 
 
 def may_be_gone(record, story, move, at):
-    """Whether the move's image was pruned, erased as useless, or lost in a way that is not covered."""
+    """Whether the move's image was pruned, or lost in a way that is not covered. A domain has none."""
     if any(
         story.may_have(verb, move.guest, move.decided, at) for verb in ("image prune", "vm delete")
     ):
         return True
-    if move.guest.startswith("linux") and at > story.drains[move.gang].end:
+    if move.guest.startswith("linux"):
         return True
     losses = [f for f in record.faults_in(move.opened, at) if f.do in DISK_FAULTS]
     disks = [(host, f.begin) for f in losses for host in f.hosts if host in record.racks]
@@ -32,6 +32,11 @@ def restarts_use_the_image(record, story):
         if guest.startswith("linux"):
             if restart.kind == "restored":
                 yield 38, line.at, f"{guest} was restored, though it can write to a disk"
+            elif not any(
+                call.arguments == [guest, line.host] and call.begin < line.at < call.end + RETURN
+                for call in record.said("virsh start")
+            ):
+                yield 38, line.at, f"{guest} was booted on {line.host}, and nobody had started it"
             continue
         if restart.returned:
             if restart.returned.pause.memory != line.memory:
@@ -86,9 +91,11 @@ def exports_are_the_image(record, story):
             for move in story.commits.get(guest, [])
             if move.decided <= call.end and (not surely or move.decided >= surely.decided)
         ]
-        if call.ok:
+        if call.ok and guest.startswith("linux"):
+            yield 38, call.end, f"{guest} was exported, though a domain has no image"
+        elif call.ok:
             pauses = [move.pause for move in possible if move.pause]
-            if call.reply["sha256"] not in [p.image_sha256 or p.sha256 for p in pauses]:
+            if call.reply["sha256"] not in [p.sha256 for p in pauses]:
                 yield 14, call.end, f"the exported image of {guest} is not its last committed move"
             elif possible == [surely] and pruned(record, guest, ran, call.begin):
                 yield 17, call.end, f"{guest} has an image after it was pruned"
@@ -135,11 +142,11 @@ def images_have_two_copies(record, story):
                     yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
 
 
-def useless_images_are_erased(record, story):
-    for rest in record.rests:
-        for vm in rest["vms"]:
+def domains_have_no_image(record, story):
+    for call in (call for call in record.said("vm list") if call.ok):
+        for vm in call.reply:
             if vm["name"].startswith("linux") and vm["image_hosts"]:
-                yield 38, rest["at"], f"{vm['name']} has an image, which can never be restored"
+                yield 38, call.end, f"{vm['name']} has an image, which can never be restored"
 
 
 def strays(record, story, at, vms):
@@ -175,7 +182,7 @@ RULES = (
     handovers_are_undone_only_by_a_loss,
     exports_are_the_image,
     images_have_two_copies,
-    useless_images_are_erased,
+    domains_have_no_image,
     strays_are_reported,
     strays_come_home,
 )

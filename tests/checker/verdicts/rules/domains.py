@@ -20,7 +20,6 @@ def is_left_by_virsh(s, name, host, at):
             for f in s.struck(act["begin"], act["end"], [host], ["kill-libvirtd"])
         )
     ]
-    # If it stayed, only a restart by Gangway can have left that definition behind.
     if not cut or any(
         rest["libvirt"][name]["copies"].get(host, {}).get("state", "shut off") != "shut off"
         for rest in s.r["rests"]
@@ -39,26 +38,41 @@ def is_left_by_virsh(s, name, host, at):
     )
 
 
-def is_kept(s, name, host, copy, at):
-    """Whether that host has said that it keeps its definition, after it lost power within a second
-    of a change. It cannot know whether the store has that change."""
+def may_have_autostart(s, name, at):
+    acts = [a for a in s.r["acts"] if (a["domain"], a["what"]) == (name, "autostart")]
+    values = {s.r["domains"][name]["autostart"]}
+    for act in (act for act in acts if act["begin"] < at):
+        values = {act["value"]} if act["ok"] and act["end"] < at else values | {act["value"]}
+    return True in values
+
+
+def may_have_lost_power(s, name, begin, end):
+    """Whether a host lost power while it had a process of that domain, or was an end of its move."""
+    stays = [(it.host, it.born, it.dead) for it in s.instances.get(name, ())]
+    # A suspended domain arrives without running, so its log does not show that host.
+    for move in (move for move in s.moves.values() if move.guest == name and move.handed_over):
+        later = [it.born for it in s.instances.get(name, ()) if it.born > move.handed_over]
+        stays.append((move.destination, move.opened, min(later, default=end)))
+    stays += [
+        (a["value"], a["begin"], a["end"] + 1)
+        for a in s.r["acts"]
+        if (a["domain"], a["what"]) == (name, "place")
+    ]
     return any(
-        (e.kind, e.subject, e.actor) == ("kept", name, host)
-        and "may be newer" in e.text
-        and loss.begin < e.at < at
-        and not copy["autostart"]
-        and not any(
-            m.guest == name
-            and host in (m.source, m.destination)
-            and e.at < (m.handed_over or 0) < at
-            for m in s.moves.values()
-        )
-        for act in s.r["acts"]
-        if (act["domain"], act["host"]) == (name, host) and act["what"] not in ("state", "place")
-        for loss in s.struck(act["begin"], act["end"] + 1, [host], POWER)
-        if act["begin"] < loss.since
-        for e in s.events.values()
+        since - 1 <= fault.begin <= until + 1
+        for host, since, until in stays
+        for fault in s.struck(begin, end, [host], POWER)
     )
+
+
+def autostarts(s, name, begin, end):
+    """Yields the instances that a rebooted host may have started for their autostart."""
+    instances = s.instances.get(name, ())
+    for before, it in zip(instances, instances[1:]):
+        if it.first["event"] == "start" and begin < it.born < end:
+            losses = s.struck(before.born, it.born, [it.host], POWER)
+            if any(may_have_autostart(s, name, loss.begin) for loss in losses):
+                yield it
 
 
 def domains_do_as_their_owners_say(s):
@@ -70,23 +84,16 @@ def domains_do_as_their_owners_say(s):
         known, since = dict(first), 0
         for rest in s.r["rests"]:
             at, found = rest["at"], rest["libvirt"][name]
-            lately, dark = [a for a in acts if since < a.begin < at], s.struck(
-                since, at, s.racks, POWER
-            )
+            lately = [a for a in acts if since < a.begin < at]
             idle = [host for host, copy in found["copies"].items() if copy["state"] == "shut off"]
-            spare = [
-                host
-                for host in idle
-                if is_left_by_virsh(s, name, host, at)
-                or is_kept(s, name, host, found["copies"][host], at)
-            ]
+            spare = [host for host in idle if is_left_by_virsh(s, name, host, at)]
             is_single = 1 in (len(found["copies"]), len(found["copies"]) - len(spare))
             if not is_single or not all(copy["persistent"] for copy in found["copies"].values()):
-                yield "B4 H3", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"
+                yield "B4 H3 K1", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"
             active = [host for host, copy in found["copies"].items() if copy["state"] != "shut off"]
             listed = [vm["host"] for vm in rest["vms"] if vm["name"] == name]
             if rest["settled"] and not active == listed == found["qemus"]:
-                yield "H1", at, f"{name} is active on {active}, listed on {listed}, and has QEMUs on {found['qemus']}"
+                yield "H1 K5", at, f"{name} is active on {active}, listed on {listed}, and has QEMUs on {found['qemus']}"
             copy = (
                 found["copies"].get(active[0])
                 if active
@@ -103,9 +110,9 @@ def domains_do_as_their_owners_say(s):
                         act.what == "place" and what == "autostart"
                     ):  # virsh migrate does not carry it
                         allowed = allowed | {False}
-                if (
-                    dark and what == "state"
-                ):  # a paused domain is booted again, and so is one with autostart or one that had only just stopped
+                if what == "state" and may_have_lost_power(s, name, since, at):
+                    allowed |= {"shut off"}
+                if what == "state" and any(autostarts(s, name, since, at)):
                     allowed |= {"running"}
                 if copy[what] not in allowed:
                     near = last and [

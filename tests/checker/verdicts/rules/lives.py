@@ -1,6 +1,9 @@
 """What the probe in a domain's QEMU saw, whether lost guests return, and how long pauses last."""
 
-from ..story import CONTROL, POWER
+import math
+
+from ..story import CONTROL
+from .domains import autostarts
 from .drains import span
 from .operators import LIST_LAG
 
@@ -27,30 +30,15 @@ def domains_arrive_unchanged(s):
 
 def domains_boot_only_with_cause(s):
     for name in domain_logs(s):
-        acts = [act for act in s.r["acts"] if act["domain"] == name]
-        for before, it in zip(s.instances[name], s.instances[name][1:]):
-            if it.first["event"] != "start" or any(
-                act["verb"] == "start" and act["begin"] < it.born < act["end"] + 5 for act in acts
-            ):
-                continue
-            has_event = any(e.subject == name and before.born < e.at < it.born for e in s.restarts)
-            # A suspended domain moves without running, so its log does not show its last host.
-            ends = {
-                m.destination
-                for m in s.moves.values()
-                if m.guest == name and before.born < (m.handed_over or 0) + 1 and m.opened < it.born
-            }
-            if not has_event and not s.struck(before.born, it.born, [it.host], POWER):
-                yield "C6 H3", it.born, f"{name} was booted on {it.host}, with no event"
-            elif not (
-                s.struck(before.born, it.born, [before.host, it.host], POWER)
-                or s.struck(before.born, it.born, ends)  # recovery.md, "Before the commit"
-            ):
-                yield "B4 C1 H3", it.born, f"{name} was booted on {it.host}, and was never lost"
+        starts = [a for a in s.r["acts"] if (a["domain"], a["verb"]) == (name, "start")]
+        automatic = list(autostarts(s, name, 0, math.inf))
+        for it in s.instances[name][1:]:
+            is_asked = any(a["begin"] < it.born < a["end"] + 5 for a in starts)
+            if it.first["event"] == "start" and not is_asked and it not in automatic:
+                yield "K2 C1 H3", it.born, f"{name} was booted on {it.host}, and nobody had asked"
 
 
 def running_domains_are_listed(s):
-    """A domain that gets another tenant is taken up again, and is `found` for a moment."""
     for name in domain_logs(s):
         for it in s.instances[name]:
             for call, vms in s.lists:
@@ -58,21 +46,14 @@ def running_domains_are_listed(s):
                 if any(begin < since and call.end < end for begin, end in it.runs):
                     vm = vms.get(name, {})
                     listed = vm.get("state"), vm.get("host")
-                    is_relabelled = listed == ("found", it.host) and any(
-                        c.args["name"] == name and since < c.end and c.begin < call.end
-                        for c in s.calls["label"]
-                    )
-                    if listed == ("running", it.host) or is_relabelled:
-                        continue
-                    if not s.struck(since, call.end):
-                        yield "H1 F2", call.end, f"{name} runs on {it.host}, and is listed as {listed}"
+                    if listed != ("running", it.host) and not s.struck(since, call.end):
+                        yield "H1 F2 K5", call.end, f"{name} runs on {it.host}, and is listed as {listed}"
 
 
 def lost_guests_return(s):
     for it in s.saw("outage"):
         for name, why in it.down.items():
-            promises = "C4 H4" if "domains" in s.r else "C4"
-            yield promises, it.at, f"{name} stayed down while {it.host} was off: {why}"
+            yield "C4", it.at, f"{name} stayed down while {it.host} was off: {why}"
 
 
 def pauses(s):

@@ -4,7 +4,7 @@ import collections
 
 from independent.rules.late_pauses import disagreements
 
-from ..story import CONTROL, POWER
+from ..story import CONTROL
 
 PAGE_LAG = 16  # seconds: the page waits up to 5 for its next request, and 10 for the answer
 LIST_LAG = 15  # seconds, as recovery.md says
@@ -98,32 +98,6 @@ def changed_cordons_have_events(s):
                     yield "F8", end, f"the cordon of {place} became {on}, and no event says so"
 
 
-def a_loss_of_power_starts_only_what_it_stopped(s):
-    """domains.py lets any domain run after any loss of power. This takes most of that back."""
-    for name, first in s.r.get("domains", {}).items():
-        acts = [act for act in s.r["acts"] if act["domain"] == name]
-        since = 0
-        for rest in s.r["rests"]:
-            at, copies = rest["at"], rest["libvirt"][name]["copies"].values()
-            states = [a for a in acts if a["what"] == "state" and since < a["begin"] < at]
-            begun, since = since, at
-            if not states or not (act := states[-1])["ok"] or act["value"] == "running":
-                continue
-            if not any(copy["state"] == "running" for copy in copies):
-                continue
-            if not s.struck(begun, at, s.racks, POWER):
-                continue
-            boots = [e for e in s.restarts if e.subject == name and act["begin"] < e.at < at]
-            starts_itself = first["autostart"] or any(
-                a["what"] == "autostart" and a["begin"] < at for a in acts
-            )
-            unheard = s.struck(act["begin"], act["end"] + 2, [act["host"], *CONTROL])
-            if boots and act["value"] == "shut off" and not unheard:
-                yield "H1", act["end"], f"{name} was destroyed by its owner, and was rebooted"
-            if not boots and not starts_itself:
-                yield "H1 H2 C6", act["end"], f"{name} runs after `{act['verb']}`, with no event"
-
-
 RULES = (
     outcomes_are_as_documented,
     the_page_is_current,
@@ -132,5 +106,4 @@ RULES = (
     totals_agree_with_the_list,
     dry_runs_exit_as_they_say,
     changed_cordons_have_events,
-    a_loss_of_power_starts_only_what_it_stopped,
 )

@@ -11,3 +11,4 @@ that source's `Leftover`, and names it in the guest's next records (`only_defini
 If the guest stops first, the source drops the guard and the autostart, and keeps the definition. If the record goes for another reason, as when the domain has left the cluster, the guard stays (`id_of_lost_track`).
 **What it costs.** A field in the record, and one in the note. The move is listed as aborted. Until the guest is defined or stops, or you undefine it on its first source, it cannot go back there, and `gangwayd leave` refuses there.
 **The test.** `tests/defects/arrival/arrived_domain_that_is_migrated_on_loses_its_definition.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `arrived_domain_that_is_migrated_on_loses_its_definition.py`.

@@ -1,5 +1,5 @@
 # A pull backup that first copies zeros keeps a domain from being restarted
-Cause: down. State: partly fixed.
+Cause: down. State: gone with its feature.
 
 **Found by.** An independent tester of the fixes to restarts.
 **How it showed.** In a pull backup a busy guest first wrote 2 MiB to unused space of a fully allocated disk. Much later its host lost power, and no other host restarted it.
@@ -8,3 +8,4 @@ Cause: down. State: partly fixed.
 **What is left.** After more zeros than that the restart still waits, and names the file. Without a limit the host could read gigabytes every 5 s. To pass over a file without knowing its data would let a snapshot be missed.
 **Its cost.** The host reads the zeros every 5 s.
 **The test.** `Traces.AScratchFileMayBeginWithManyZeros`; for what is left, `tests/defects/down/backup_that_begins_with_zeros_keeps_a_domain_down.py`
+**How it ended.** Gangway no longer restarts domains.

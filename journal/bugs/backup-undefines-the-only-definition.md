@@ -6,3 +6,4 @@ Cause: deleting. State: fixed.
 **What caused it.** Without that line the host took the old record, which named another owner, for a newer one.
 **The fix.** A domain's note has the epoch too. A record that is no later ends no running domain and removes no definition; the domain only loses its autostart.
 **The test.** `tests/defects/deleting/backup_undefines_the_only_definition.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `backup_undefines_the_only_definition.py`.

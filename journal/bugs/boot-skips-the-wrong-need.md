@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** Two new fixes met. [One](deleted-cd-keeps-a-domain-down.md) names needs by their positions, and [the other](dry-run-misses-a-disk-among-many.md) takes a need out of the list before it is asked.
 **The fix.** The positions are turned into the needs' texts first.
 **The test.** `tests/defects/boot/boot_skips_the_wrong_need.py`
+**Later.** `boot_skips_the_wrong_need.py` was deleted with the feature that it tested.

@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [The list of idle overlays](idle-overlay-keeps-a-domain-down.md) kept the last 16 of the whole domain.
 **The fix.** It keeps the last few of each disk.
 **The test.** `tests/defects/down/busy_disk_pushes_an_idle_overlay_off_the_list.py`
+**Later.** `busy_disk_pushes_an_idle_overlay_off_the_list.py` was deleted with the feature that it tested.

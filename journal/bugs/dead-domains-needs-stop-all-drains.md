@@ -6,3 +6,4 @@ Cause: hostile. State: fixed.
 **What caused it.** The coordinator asked about all waiting domains together, and one bad text spoilt a host's whole answer.
 **The fix.** A domain may need one CPU, each owner gets only a part of each round of questions, and the text is mended. A host with hundreds of domains takes a few more rounds.
 **The test.** `tests/defects/hostile/needs_of_dead_domains_stop_all_drains.py`
+**Later.** `needs_of_dead_domains_stop_all_drains.py` was deleted with the feature that it tested.

@@ -10,3 +10,4 @@ After a reboot the daemon clears the autostart of a deleted domain, and starts o
 **Its cost.** Two more syncs when a domain with autostart is taken up. After a loss of power in between, it waits for the store, as a guarded one does.
 A host to which `virsh migrate` has brought a domain, and whose daemon never saw it, has no record to delete, and starts it as it would without Gangway.
 **The test.** `tests/e2e/test_restart_traces.py::test_a_deleted_domain_is_not_started_though_its_host_was_lost_before_it_had_a_note`, and `tests/defects/doubled/deleted_domain_with_autostart_is_started.py`, also with `kept`
+**Later.** `deleted_domain_with_autostart_is_started.py` was deleted with the feature that it tested.

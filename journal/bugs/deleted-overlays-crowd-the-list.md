@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [The list](busy-disk-pushes-an-idle-overlay-off-the-list.md) never dropped the overlays that had been deleted.
 **The fix.** It keeps 32 for each disk, and lists the newest of every disk first. An overlay that is older than those still makes a restart wait, if its disk has not been written since.
 **The test.** `tests/defects/down/later_backups_push_a_kept_overlay_off_the_list.py` and `deleted_overlays_fill_the_list.py`
+**Later.** `deleted_overlays_fill_the_list.py` was deleted with the feature that it tested. `later_backups_push_a_kept_overlay_off_the_list.py` was deleted with the feature that it tested.

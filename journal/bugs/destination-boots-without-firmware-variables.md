@@ -8,3 +8,4 @@ Cause: boot. State: fixed.
 A qcow2 header that names another file is refused. The TPM's files are synced in the pause too, as a precaution: the script for them passes without that under swtpm 0.7.1.
 It costs a few KB for each move, a sync in the pause of a domain with a TPM, and a file that stays on a destination after a late abort.
 **The test.** `tests/defects/boot/destination_boots_without_firmware_variables.py`, `variables_are_lost_after_a_committed_drain.py` and `destination_boots_without_its_tpm.py`; `tests/unit/guest/libvirt_variables_test.cc`
+**Later.** `tests/e2e/test_domain_firmware.py` has replaced `destination_boots_without_firmware_variables.py`. `tests/e2e/test_domain_firmware.py` has replaced `destination_boots_without_its_tpm.py`. `tests/e2e/test_domain_firmware.py` has replaced `variables_are_lost_after_a_committed_drain.py`.

@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [A fix](stale-overlay-is-booted-after-a-commit.md) refuses such a disk unless its host has listed that backing file. The host listed only those of the running domain.
 **The fix.** It lists the definition's too.
 **The test.** `tests/defects/down/disk_of_the_next_boot_keeps_a_domain_down.py`
+**Later.** `disk_of_the_next_boot_keeps_a_domain_down.py` was deleted with the feature that it tested.

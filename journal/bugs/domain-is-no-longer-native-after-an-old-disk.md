@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [That boot](old-disk-refuses-a-local-disk.md) noted the domain as one that another host had written.
 **The fix.** The note keeps what it said, if this host wrote the store's definition.
 **The test.** `tests/defects/down/domain_is_no_longer_native_after_an_old_disk.py`
+**Later.** `domain_is_no_longer_native_after_an_old_disk.py` was deleted with the feature that it tested.

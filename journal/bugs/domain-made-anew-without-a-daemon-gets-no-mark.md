@@ -7,3 +7,4 @@ Cause: boot. State: fixed.
 **The fix.** The digest and the disks of what the ledger has are kept in `run_dir`. Until it reaches the store, a daemon compares every domain that runs in an ended one's place with that, and marks the old disks if it differs (`ChangeMarks::look_for_successors`). The mark goes once the ledger has answered.
 **Its cost.** One small, unsynced file for each domain. The first look is 0.5 s after the daemon's start, and the next ones are 5 s apart. If the daemon does not return, or `run_dir` has been emptied, [there is still no mark](restart-boots-the-base-image.md).
 **The test.** `tests/defects/boot/domain_made_anew_without_a_daemon_gets_no_mark.py`
+**Later.** `domain_made_anew_without_a_daemon_gets_no_mark.py` was deleted with the feature that it tested.

@@ -7,3 +7,4 @@ Cause: down. State: fixed.
 **The fix.** It also goes when the domain is taken up and libvirt's hook has seen a start that was no move's (`DomainReconciler::note`).
 **Its cost.** None. Without the hook the domain still stays foreign.
 **The test.** `tests/defects/down/domain_that_is_made_anew_stays_foreign.py`
+**Later.** `domain_that_is_made_anew_stays_foreign.py` was deleted with the feature that it tested.

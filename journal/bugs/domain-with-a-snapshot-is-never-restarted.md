@@ -8,3 +8,4 @@ Cause: down. State: fixed.
 One with snapshots waits for its host, which alone has libvirt's records of them, and `gangway vm list` says that `gangway vm reboot` starts it elsewhere. The host that returns copies those records beside its copy of the definition, and only then undefines the domain.
 **What it costs.** Two fields in a domain's record. After such a reboot, the snapshots must be redefined by hand. A record that an earlier release wrote lacks the mark, so that domain waits as before.
 **The test.** `tests/defects/down/domain_with_a_snapshot_is_never_restarted.py`; `tests/unit/guest/libvirt_description_test.cc`
+**Later.** `domain_with_a_snapshot_is_never_restarted.py` was deleted with the feature that it tested.

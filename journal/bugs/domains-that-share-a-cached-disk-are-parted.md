@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** [A fix](domain-with-a-snapshot-is-never-restarted.md) let domains with `cache='unsafe'` be restarted. The rule for shareable disks had relied on that refusal.
 **The fix.** That rule names `unsafe` too.
 **The test.** `tests/defects/down/domains_that_share_a_cached_disk_are_parted.py`
+**Later.** `domains_that_share_a_cached_disk_are_parted.py` was deleted with the feature that it tested.

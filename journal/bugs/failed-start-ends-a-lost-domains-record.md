@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** The host asked libvirt whether the domain was active, and then whether it was still starting. The start failed between the two. So the host took the domain up as one that ran, and then reported that it had stopped.
 **The fix.** It asks again whether the domain is active, once it has the state.
 **The test.** `tests/defects/down/failed_start_ends_a_lost_domains_record.py`
+**Later.** `failed_start_ends_a_lost_domains_record.py` was deleted with the feature that it tested.

@@ -7,3 +7,4 @@ Cause: down. State: fixed.
 **The fix.** The daemon stops the copy's QEMU with a signal, reads the phase again, and only then kills it, or else lets it go on (`end_if_awaits_migration`). Finish cannot succeed while QEMU does not answer.
 **Its cost.** libvirt logs that copy as crashed. If Finish begins between the first reading and the signal, and the daemon also dies between its two signals, that QEMU needs `kill -CONT`. Such a migration still fails, and the guest runs on at its source.
 **The test.** `tests/defects/down/finishing_migration_is_killed_as_abandoned.py`
+**Later.** `finishing_migration_is_killed_as_abandoned.py` was deleted with the feature that it tested.

@@ -7,3 +7,4 @@ Cause: boot. State: fixed.
 **The fix.** The host that described a domain is no candidate once it has left, if that state was on its own storage (`restart_host.cc`).
 **Its cost.** Such a domain waits for its destination, as it would have a moment later.
 **The test.** `tests/defects/boot/former_host_boots_with_old_state.py`
+**Later.** `tests/e2e/test_domain_firmware.py` has replaced `former_host_boots_with_old_state.py`.

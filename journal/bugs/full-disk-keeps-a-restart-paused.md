@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [The check for room](full-disk-orphans-an-arrival.md) came only after the domain had been started, when no other host is tried.
 **The fix.** It also comes before the start, and fails that. It asks for 64 KiB to spare, and no longer 256.
 **The test.** `tests/defects/down/full_disk_keeps_a_restart_paused.py`
+**Later.** `full_disk_keeps_a_restart_paused.py` was deleted with the feature that it tested.

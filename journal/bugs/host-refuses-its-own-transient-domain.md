@@ -7,3 +7,4 @@ Cause: down. State: fixed.
 **The fix.** It is trusted as a definition would be, if this host's own note says that the domain was taken up here and last ran here, and the ledger says that this host wrote the XML (`Host::boot`).
 **Its cost.** As with a defined domain, the files that its images name are not checked on that host.
 **The test.** `tests/defects/down/host_refuses_its_own_transient_domain.py`
+**Later.** `host_refuses_its_own_transient_domain.py` was deleted with the feature that it tested.

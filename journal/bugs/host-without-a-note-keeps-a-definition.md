@@ -7,3 +7,4 @@ Cause: doubled. State: fixed.
 **The fix.** Every such domain waits for its host.
 **Its cost.** A domain that is lost in the moment in which it is taken up stays down until its host returns, or until `gangway vm reboot`. After that command, undefine it on its first host yourself.
 **The test.** `tests/defects/doubled/host_without_a_note_keeps_a_definition.py`
+**Later.** `host_without_a_note_keeps_a_definition.py` was deleted with the feature that it tested.

@@ -7,3 +7,4 @@ Cause: hostile. State: fixed.
 **The fix.** While such a domain has no note, the file `UUID.foreign` stands beside the notes: from before it arrives, and from when its note is erased. It goes with the next note, once the domain is not active, or once it has been [started anew](domain-that-is-made-anew-stays-foreign.md) (`DomainNotes::foreign`).
 **Its cost.** One small file for each arrival, which is not synced. A host that cannot write it refuses the move.
 **The test.** `tests/defects/hostile/transient_domain_becomes_native.py`
+**Later.** `transient_domain_becomes_native.py` was deleted with the feature that it tested.

@@ -6,3 +6,4 @@ Cause: hostile. State: fixed.
 **What caused it.** [The fix for a host's own transient domains](host-refuses-its-own-transient-domain.md) trusted whichever domain the host had last described.
 **The fix.** The note says whether the domain was taken up here, and has never had another host's XML. Only then is it trusted.
 **The test.** `tests/defects/hostile/transient_domain_counts_as_the_hosts_own.py`
+**Later.** `transient_domain_counts_as_the_hosts_own.py` was deleted with the feature that it tested.

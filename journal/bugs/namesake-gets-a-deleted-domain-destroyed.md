@@ -6,3 +6,4 @@ Cause: deleting. State: fixed.
 **What caused it.** A source asked how its last move had ended only if the name had no record at all.
 **The fix.** It also asks if the record is of another domain, or is its own new one. A suspended domain then stays unlisted until it is resumed, and the log says so.
 **The test.** `tests/defects/arrival/namesake_gets_a_deleted_domain_destroyed.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `namesake_gets_a_deleted_domain_destroyed.py`.

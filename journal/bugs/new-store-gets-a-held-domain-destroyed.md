@@ -6,3 +6,4 @@ Cause: deleting. State: fixed.
 **What caused it.** A source [asks how its last move ended](namesake-gets-a-deleted-domain-destroyed.md), which a new store cannot tell. That fix had replaced a rule that covered a running guest.
 **The fix.** A held domain that its own host is taking up anew is never destroyed.
 **The test.** `tests/defects/arrival/new_store_gets_a_held_domain_destroyed.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `new_store_gets_a_held_domain_destroyed.py`.

@@ -7,3 +7,4 @@ Cause: down. State: fixed.
 **The fix.** A list also counts if the same stop was noted before the list was asked for (`DomainWatcher::note_stops`).
 **Its cost.** Two more looks at a file for each list, while a domain has stopped and the ledger has not heard of it.
 **The test.** `tests/defects/down/note_of_a_stop_outlasts_a_start_without_the_hook.py`
+**Later.** `note_of_a_stop_outlasts_a_start_without_the_hook.py` was deleted with the feature that it tested.

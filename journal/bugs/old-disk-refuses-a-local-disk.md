@@ -6,3 +6,4 @@ Cause: down. State: fixed.
 **What caused it.** [The fix for old disks](old-disk-boots-an-old-definition.md) booted the store's definition, and checked it as if another host had written it.
 **The fix.** It is trusted if the domain has never come from another host, and the store says that this host wrote it. A transient domain's already was.
 **The test.** `tests/defects/boot/old_disk_refuses_a_local_disk.py`
+**Later.** `old_disk_refuses_a_local_disk.py` was deleted with the feature that it tested.

@@ -6,3 +6,4 @@ Cause: doubled. State: fixed.
 **What caused it.** Every report that a host no longer had the domain was taken for a stop. That fix had brought this bug.
 **The fix.** Neither a host that leaves nor one that had not yet taken the domain up has seen it stop. The source then keeps its guard.
 **The test.** `tests/defects/arrival/only_definition_loses_its_guard.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `only_definition_loses_its_guard.py`.

@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** The start removed the mark, and the store heard of the change only later, or if the start failed.
 **The fix.** The host marks the record as outdated before it starts a definition that it has not published. That costs one more write to the store, and the domain cannot move or be restarted elsewhere until it has been published.
 **The test.** `tests/defects/boot/own_boot_ends_the_mark_too_soon.py`
+**Later.** `own_boot_ends_the_mark_too_soon.py` was deleted with the feature that it tested.

@@ -1,5 +1,5 @@
 # A host that has been set up anew boots an old definition
-Cause: boot. State: partly fixed.
+Cause: boot. State: gone with its feature.
 
 **Found by.** An independent tester of the core.
 **How it showed.** A domain got another file while its host's daemon was down. The host lost power, and the domain rightly waited for it. It came back with an empty system disk, and booted the store's definition, on the file that the domain had left.
@@ -9,3 +9,4 @@ Cause: boot. State: partly fixed.
 A flag for a domain that was lost as it arrived did not mend those seeds. The record does not say whether a destination has ever had the definition.
 **Its cost.** That command, for each domain of a host that ran on without reporting and then lost its system disk.
 **The test.** `tests/defects/boot/reinstalled_host_boots_an_old_definition.py`; for what is left, `reinstalled_host_boots_an_arrivals_old_definition.py` beside it
+**How it ended.** Gangway no longer restarts domains.

@@ -1,5 +1,5 @@
 # A restart boots a domain on its base image
-Cause: boot. State: partly fixed.
+Cause: boot. State: gone with its feature.
 
 **Found by.** The independent reviews of `3253054`, or the developer who fixed what they had found; which of them was not recorded.
 **How it showed.** An overlay was put on a disk, and the power failed a second later, or while the daemon was down. The domain was booted elsewhere on the base image, for writing.
@@ -10,3 +10,4 @@ A host that cannot publish a change leaves a mark beside the domain's disks, whi
 That costs up to 2 s for each disk in a restart elsewhere. A domain whose host is lost just after it has published a change may wait until somebody removes the mark.
 What remains is a change that leaves no trace on any other host or near the disk: [unobserved-hosts.md](../unobserved-hosts.md) has the signs, the windows and the proof.
 **The test.** `tests/e2e/test_restart_unobserved.py::test_domains_wait_for_a_host_that_outlived_its_daemon`, and the two after it; `tests/e2e/test_restart_traces.py::test_a_change_on_a_host_that_is_cut_off_is_marked_beside_the_disks`, `tests/defects/boot/unpublished_change_is_not_booted.py`; for what remains, `tests/defects/boot/change_without_a_trace_is_not_booted.py`
+**How it ended.** Gangway no longer restarts domains.

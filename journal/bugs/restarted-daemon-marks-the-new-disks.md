@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** [That daemon](restarted-daemon-marks-no-change.md) took the domain's present disks and definition for the published ones.
 **The fix.** It reads those from the file that the earlier daemon has left in `run_dir`, and marks both the old and the new disks. There is no cost.
 **The test.** `tests/defects/boot/restarted_daemon_marks_the_new_disks.py`, also with `transient`
+**Later.** `restarted_daemon_marks_the_new_disks.py` was deleted with the feature that it tested.

@@ -6,3 +6,4 @@ Cause: doubled. State: fixed.
 **What caused it.** A host may start a domain that its guard saw run until the power went, whoever is silent. But only the lost store knew of the restart.
 **The fix.** No guard vouches for a record from a backup. So after a restore, every silent host holds such domains up until `confirm-off`.
 **The test.** `tests/defects/doubled/returning_host_vouches_against_a_backup.py`
+**Later.** `returning_host_vouches_against_a_backup.py` was deleted with the feature that it tested.

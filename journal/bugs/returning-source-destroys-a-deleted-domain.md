@@ -6,3 +6,4 @@ Cause: deleting. State: fixed.
 **What caused it.** With no record, a daemon asks how the instance's last move ended. Any ending was taken to mean that the instance was a spare copy.
 **The fix.** The answer says if the guest never left its source. If it runs there, it is taken up again. If it is still paused, it is left to the administrator, who may have started it elsewhere. The script then still failed 3 times in 7: the host had taken the domain up anew before it found the note of the hold. [That case](namesake-gets-a-deleted-domain-destroyed.md) is covered too.
 **The test.** `tests/defects/arrival/returning_source_destroys_a_deleted_domain.py`
+**Later.** `tests/e2e/test_domain_unsettled.py` has replaced `returning_source_destroys_a_deleted_domain.py`.

@@ -7,3 +7,4 @@ Cause: down. State: fixed.
 **The fix.** The first note keeps that, if this host wrote the store's definition. The next boot believes it only if the guest has run nowhere since.
 That note now also stands for the one that it replaces. Before, a start that failed after the second loss removed the guard of the old definition; that was seen by reading, and has no test. There is no cost.
 **The test.** `tests/defects/down/second_power_loss_after_an_old_disk.py`, and `DomainNotes` in `tests/unit/agent/domain_rules_test.cc`
+**Later.** `second_power_loss_after_an_old_disk.py` was deleted with the feature that it tested.

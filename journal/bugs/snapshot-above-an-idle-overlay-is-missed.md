@@ -7,3 +7,4 @@ Cause: boot. State: fixed.
 **The fix.** The search follows the backing chain of each recent image, for up to 32 images on the same file system (`lies_on`).
 **Its cost.** It reads more headers within its 2 s.
 **The test.** `tests/defects/boot/snapshot_above_an_idle_overlay_is_missed.py`, and `Traces.AnOverlayAboveAnOldOneIsFound`
+**Later.** `snapshot_above_an_idle_overlay_is_missed.py` was deleted with the feature that it tested.

@@ -8,3 +8,4 @@ Cause: boot. State: fixed.
 A later overlay would need the same name, inode and first data, and a disk that was written in its last 5 s. The time of birth would not do, since `qemu-img create` keeps it.
 **Its cost.** A restart also waits if the host is lost within 5 s of the backup's first copy of data, or of a write to a scratch file that has only zeros. The host reads the file's first table and one cluster every 5 s, and writes to the store once more for each backup, or every 5 s while the backup copies only zeros.
 **The test.** `tests/defects/boot/snapshot_in_a_scratch_files_place_is_passed_over.py`, and `Traces.AScratchFile*`
+**Later.** `snapshot_in_a_scratch_files_place_is_passed_over.py` was deleted with the feature that it tested.

@@ -7,3 +7,4 @@ Cause: boot. State: fixed.
 **The fix.** libvirt's hook keeps the last XML of such a domain in `/run/libvirt/gangway`, and the definition follows that (`guard.cc`, `kept.cc`).
 **Its cost.** None.
 **The test.** `tests/defects/boot/snapshot_of_a_stopped_arrival_is_forgotten.py`
+**Later.** `tests/e2e/test_domain_early_definition.py` has replaced `snapshot_of_a_stopped_arrival_is_forgotten.py`.

@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** An arrived domain is transient until the daemon defines it, so libvirt had no definition to change. It was then given the one from before the move.
 **The fix.** The definition follows each disk that the running domain has in another place by then (`moved_disks.cc`). The saved domain lists the disks that its owner had already changed for the next boot, and those are left alone. That missed [a snapshot that was still under way](snapshot-under-way-as-a-domain-is-defined.md).
 **The test.** `tests/defects/boot/snapshot_of_an_arrived_domain_is_forgotten.py`; `tests/unit/guest/libvirt_moved_disks_test.cc`
+**Later.** `tests/e2e/test_domain_early_definition.py` has replaced `snapshot_of_an_arrived_domain_is_forgotten.py`.

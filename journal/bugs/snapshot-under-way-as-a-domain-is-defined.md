@@ -1,5 +1,5 @@
 # A snapshot that is under way as an arrived domain is defined is forgotten at its next boot
-Cause: boot. State: partly fixed.
+Cause: boot. State: gone with its feature.
 
 **Found by.** An independent tester of the core and of libvirt's domains.
 **How it showed.** With no fault, an external snapshot was begun as soon as a domain ran at its destination. For 1 of 16 domains the definition named the base image afterwards. With the order forced, the next boot lacked 35 to 43 confirmed writes.
@@ -11,3 +11,4 @@ The note that the domain has been defined is written only after that look, so a 
 **What is left.** If the snapshot begins in those milliseconds, and the daemon dies before it ends, the definition is wrong until the daemon is back. A domain that you stop and start in that time boots from the base image. libvirt cannot define a domain on condition that no snapshot is under way.
 `tests/defects/boot/domain_is_started_before_its_definition_is_mended.py` shows that, and is expected to fail.
 **The test.** `tests/defects/boot/snapshot_under_way_as_a_domain_is_defined_is_forgotten.py`, also with `killed`; `tests/unit/guest/libvirt_moved_disks_test.cc`
+**How it ended.** A domain is now defined before its pause, inside libvirt's incoming job, which admits no snapshot.

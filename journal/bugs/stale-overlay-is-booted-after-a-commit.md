@@ -1,5 +1,5 @@
 # After a commit that the store has not heard of, the stale overlay is booted
-Cause: boot. State: partly fixed.
+Cause: boot. State: gone with its feature.
 
 **Found by.** An independent tester of the fixes to restarts.
 **How it showed.** A daemon was stalled during `virsh blockcommit --active --pivot`, the guest wrote on to its base, and the host lost power. Another host booted the old overlay on that base, which is a mix of old and new data.
@@ -9,3 +9,4 @@ There is no slack: a few seconds of it would let a commit's own writes pass, and
 **Its cost.** A loss of power during a commit [can keep the domain down](commit-into-a-base-keeps-a-domain-down.md), now with a raw base too. The host reads the chain's headers every 5 s. The rule needs both to be files, with times from clocks that agree; otherwise [the older limit](restart-boots-the-base-image.md) holds.
 A block device has no such time, so a commit into one is still missed (`boot/stale_overlay_on_a_block_device_is_booted.py`, which is expected to fail).
 **The test.** `tests/defects/boot/stale_overlay_is_booted_after_a_commit.py`, also with `raw`, and `Traces.ABackingFile*`
+**How it ended.** Gangway no longer restarts domains.

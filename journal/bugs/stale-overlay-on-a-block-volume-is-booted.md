@@ -6,3 +6,4 @@ Cause: boot. State: fixed.
 **What caused it.** Allowing a volume as a backing file let other hosts restart them, and a block device has no time of change.
 **The fix.** No other host boots a domain whose backing volume is a block device. It still moves. So, as before, it waits for its own host after a loss of power. A transient one that has come from another host is refused there too.
 **The test.** `tests/defects/boot/stale_overlay_on_a_block_volume_is_booted.py`
+**Later.** `stale_overlay_on_a_block_volume_is_booted.py` was deleted with the feature that it tested.

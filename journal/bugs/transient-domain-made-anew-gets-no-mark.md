@@ -7,3 +7,4 @@ Cause: boot. State: fixed.
 **The fix.** The host describes the domain that runs in the ended one's place, and marks the old disks if it differs from what the ledger has (`DomainWatcher::refresh`).
 **Its cost.** A transient domain that is made anew from the same XML can differ too, by what libvirt has chosen for it. If its host is then lost before it could publish that, the restart waits, and names the mark.
 **The test.** `tests/defects/boot/transient_domain_made_anew_gets_no_mark.py`
+**Later.** `transient_domain_made_anew_gets_no_mark.py` was deleted with the feature that it tested.

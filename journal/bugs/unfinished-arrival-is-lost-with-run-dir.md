@@ -9,3 +9,4 @@ While mending it, a developer found that a domain which had just been resumed st
 Otherwise it has died on arrival, and is booted. A destination never reports an arrival if it has neither the domain nor its definition, unless others have migrated it on.
 **What it costs.** One file is removed and written in the pause, in `/run`. A domain that its user stops just after it has arrived, while the daemon is down and `run_dir` is emptied, is booted again.
 **The test.** In `tests/defects/arrival`: `unfinished_arrival_is_lost_with_run_dir.py`, also with `unknown`, and `resumed_arrival_loses_its_definition.py`.
+**Later.** `tests/e2e/test_domain_early_definition.py` has replaced `resumed_arrival_loses_its_definition.py`.

@@ -4,10 +4,9 @@ must resume the domain all the same. With `control`, run_dir stays.
 
 import sys
 
-from small import run, soon
+from small import hosts_running, run, soon
 from test_domain_arrivals import start
 from test_held_copies import empty_run_dir, kill_daemon_after_finish
-from test_restart_gate import hosts_running
 
 
 def case(lab, fleet):

@@ -6,8 +6,7 @@ import subprocess
 import sys
 
 from harness import wait_for
-from small import A, B, B2, arriving_qemu, held_at, run, start_drain, with_breakpoints
-from test_restart_gate import hosts_running
+from small import A, arriving_qemu, held_at, hosts_running, run, start_drain, with_breakpoints
 
 
 def case(lab, fleet):
@@ -18,11 +17,9 @@ def case(lab, fleet):
         start_drain(lab, "r01")
         arrive()
         destination = arriving_qemu(lab, "web")[1]
-        (mirror,) = {B, B2} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+        if "control" not in sys.argv:
+            lab.command("strike", "kill", A)
     wait_for(lambda: hosts_running(fleet, "web") == [destination])
-    if "control" not in sys.argv:
-        lab.command("strike", "kill", A)
     change = ["timeout", "10", "virsh", "-c", fleet.uris[A], "desc", "web", "--live", "changed"]
     succeeded = subprocess.run(change, capture_output=True).returncode == 0
     reached = "changed" in fleet.domain(destination, "web").XMLDesc()

@@ -9,8 +9,7 @@ import subprocess
 import sys
 
 from harness import wait_for
-from small import A, B, B2, arriving_qemu, held_at, run, start_drain, with_breakpoints
-from test_restart_gate import hosts_running
+from small import A, arriving_qemu, held_at, hosts_running, run, start_drain, with_breakpoints
 from virt import Hosts
 
 
@@ -22,10 +21,8 @@ def case(lab, fleet):
         start_drain(lab, "r01")
         arrive()
         destination = arriving_qemu(lab, "web")[1]
-        (mirror,) = {B, B2} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit
+        lab.command("strike", "kill", A)
     wait_for(lambda: hosts_running(fleet, "web") == [destination])
-    lab.command("strike", "kill", A)
     if "control" not in sys.argv:
         lab.command("strike", "kill-libvirtd", A)
         lab.command("undo", "kill-libvirtd", A)

@@ -5,7 +5,7 @@ emptied. The next daemon must end the spare copy. With `control`, run_dir stays.
 import sys
 
 from harness import wait_for
-from small import A, B, B2, run, soon
+from small import A, run, soon
 from test_domain_arrivals import drain_held, start
 from test_held_copies import empty_run_dir, holders
 
@@ -13,11 +13,7 @@ from test_held_copies import empty_run_dir, holders
 def case(lab, fleet):
     start(lab, fleet, "web")
     with drain_held(lab, "web", "resumed") as (drain, _, destination):
-        (mirror,) = {B, B2} - {destination}
-        lab.command("strike", "kill", mirror)  # so the move cannot commit yet
-    wait_for(lambda: "moved to" in fleet.log(A))
-    lab.command("strike", "kill", A)
-    lab.command("undo", "kill", mirror)
+        lab.command("strike", "kill", A)
     wait_for(lambda: not lab.vms()["web"]["uncommitted_source"], 40)
     if "control" not in sys.argv:
         empty_run_dir(lab, A)

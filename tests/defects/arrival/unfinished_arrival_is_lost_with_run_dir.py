@@ -9,10 +9,9 @@ from pathlib import Path
 
 from handover_lab import handed_over_unheard
 from harness import wait_for
-from small import ask, run, soon
+from small import ask, hosts_running, run, soon
 from test_domain_arrivals import boots, start
 from test_held_copies import empty_run_dir
-from test_restart_gate import hosts_running
 from virt import libvirtd_of, qemu_processes
 
 

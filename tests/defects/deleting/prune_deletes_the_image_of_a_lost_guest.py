@@ -14,13 +14,12 @@ from steps import all_live, judge, last_line
 
 def case():
     with lab_up(scenario(vms(count=1, memory="4MiB"), hosts=(1, 2))) as lab:
-        lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")  # it cannot tell
         lab.gangway("drain", "r01", "--max-pause", "60s")
         lab.gangway("cordon", "r02")
         (guest,) = lab.vms().values()
         prune = lambda: print("prune:", last_line(lab, "image", "prune", "--older-than", "1s"))
         events = lambda *kinds: [e for e in ask(lab, "events") if e["kind"] in kinds]
-        lab.command("strike", "power-loss", guest["host"])
+        lab.command("strike", "power-loss", guest["host"], "--no-confirm")
         time.sleep(8)
         if "control" in sys.argv:
             prune()

@@ -4,9 +4,7 @@ With `control`, the daemon dies with no move open."""
 
 # Breaks: B4 H1
 
-import struct
 import sys
-from pathlib import Path
 
 import libvirt
 from domains import xml
@@ -14,17 +12,7 @@ from harness import wait_for
 from small import A, B, MIGRATE, arriving_qemu, held_at, run, start_drain, with_breakpoints
 from small import await_end_of_abort
 from test_domain_definitions import UEFI, variables_of
-
-ENTRY = "GangwayBootEntry".encode("utf-16-le")
-
-
-def with_a_variable():
-    """OVMF's template, with one valid variable in its store."""
-    store = bytearray(Path("/usr/share/OVMF/OVMF_VARS.fd").read_bytes())
-    name, data = ENTRY + b"\0\0", b"the guest's own"
-    header = struct.pack("<HBBI28xII16s", 0x55AA, 0x3F, 0, 7, len(name), len(data), b"g" * 16)
-    store[0x64 : 0x64 + len(header + name + data)] = header + name + data
-    return store
+from test_domain_firmware import ENTRY, with_a_variable
 
 
 def case(lab, fleet):

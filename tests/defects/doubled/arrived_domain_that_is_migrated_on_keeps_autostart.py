@@ -12,11 +12,12 @@ from common import attempt
 from harness import wait_for
 from small import A, B, B2, MIGRATE, arriving_qemu, end_of, held_at, run, soon, start_drain
 from small import CONTROL, with_breakpoints
+from virt import move_files
 
 
 def case(lab, fleet):
     with_breakpoints(lab, "web")
-    uuid = fleet.start(A, "web", autostart=True).UUIDString()
+    fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})
     states = lambda: {host: copy.state for host, copy in fleet.copies("web").items()}
 
@@ -42,8 +43,7 @@ def case(lab, fleet):
         wait_for(lambda: host not in states())
     wait_for(lambda: attempt(lab, "vm", "list")[0] == 0)
     wait_for(lambda: fleet.running() == {"web": other})
-    note = lab.layout.host(host).libvirt / "etc/gangway" / uuid
-    soon(lambda: not note.exists(), 20)
+    soon(lambda: not move_files(lab), 20)
     print(fleet.copies("web"), attempt(lab, "events")[1])
     fleet.cut_power(host)
     lab.command("undo")

@@ -10,6 +10,7 @@ import sys
 
 from harness import wait_for
 from small import A, B, MIGRATE, held_at, run, soon, start_drain, with_breakpoints
+from virt import move_files
 
 
 def case(lab, fleet):
@@ -33,11 +34,11 @@ def case(lab, fleet):
         lab.command("strike", "kill", B)
         domain.migrateToURI3(fleet.uris[B], {}, MIGRATE)
         wait_for(lambda: states() == {B: "running"})
-    # With no probe, nothing happens until the host is back.
-    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
     fleet.cut_power(A)
     lab.command("undo", "power-loss")
-    soon(lambda: states().get(A) == "running" or "web" not in lab.vms(), 90)
+    fleet.wait_for_libvirtd(A)
+    wait_for(lambda: A not in move_files(lab))
+    soon(lambda: states().get(A) == "running", 5)
     return states().get(A) == "running", f"its copies: {states()}"
 
 

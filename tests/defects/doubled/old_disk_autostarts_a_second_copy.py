@@ -4,7 +4,7 @@ The disk is a LUN, so no host sees another's locks. With `control` the host come
 With `home` nothing is drained: the domain gets an overlay, and must not be booted on its base image.
 """
 
-# Open: the guard is on the disk that has gone back, and a stopped domain has none.
+# Open: libvirt starts what its disk tells it to, as after `virsh migrate`.
 
 # Breaks: B2 H4 B4
 
@@ -32,7 +32,6 @@ AT_HOME = "home" in sys.argv
 
 
 def case(lab, fleet):
-    lab.set_probe("#!/bin/sh\nexit 1\n")  # it cannot tell, so a domain waits for its host
     base, overlay = writer_image(lab.layout.guests / "base.raw"), lab.layout.guests / "top.qcow2"
     with contextlib.nullcontext() if AT_HOME else shared_lun(lab, fleet, base):
         volume = disk_xml(base) if AT_HOME else disk_xml(LUN, driver="cache='none'", kind="block")

@@ -1,7 +1,7 @@
 """A domain has four disks, each with six external snapshots. It must be listed, like any active domain.
 With `control`, each has two. With `huge`, each has 24, which no record can list."""
 
-# Breaks: H1 C4
+# Breaks: H1
 
 import sys
 

@@ -1,7 +1,7 @@
 """A domain's name has an ampersand, or with `quote` an apostrophe. It must be listed, drained, and
-restarted when its host loses power. With `control`, the name has a space there."""
+startable after its new host has lost power. With `control`, the name has a space there."""
 
-# Breaks: H1 E6 C4 A6
+# Breaks: H1 E6 A6 K1
 
 import sys
 from xml.sax.saxutils import escape
@@ -9,6 +9,7 @@ from xml.sax.saxutils import escape
 from common import attempt
 from domains import xml
 from small import A, run, soon
+from test_domain_unsettled import start_when_settled
 
 NAME = "R D" if "control" in sys.argv else "Bob's VM" if "quote" in sys.argv else "R&D"
 
@@ -23,9 +24,10 @@ def case(lab, fleet):
     fleet.cut_power(host)
     lab.command("undo")
     fleet.wait_for_libvirtd(host)
-    is_restarted = bool(soon(runs_on, 120))
-    return not (is_listed and status == 0 and is_restarted), (
-        f"listed: {is_listed}; restarted after a loss of power: {is_restarted}; "
+    start_when_settled(fleet.domain(host, NAME))
+    is_started = runs_on() == [host]
+    return not (is_listed and status == 0 and is_started), (
+        f"listed: {is_listed}; started after a loss of power: {is_started}; "
         f"the drain ended with {status}: {said.strip().splitlines()[-1]}"
     )
 

@@ -6,9 +6,8 @@ import os
 import sys
 
 from disk_jobs import WRITER, disk_xml
-from harness import wait_for
 from small import A, B, B2, INACTIVE, drain, image, run, soon, var_lib
-from test_hostile_domains import forge_saved_definition
+from test_domain_unsettled import start_when_settled
 
 KERNEL = "/var/lib/libvirt/boot/vmlinuz"  # any domain may read it, and none may write it
 CONTENT = b"the kernel of the victim's other domains"
@@ -30,14 +29,13 @@ def case(lab, fleet):
     fleet.wait_until_listed({"evil": A})
     if "control" not in sys.argv:
         forged = domain.XMLDesc(INACTIVE).replace(KERNEL, str(decoy)).replace("<readonly/>", "")
-        forge_saved_definition(lab, "evil", forged)
+        domain.connect().defineXML(forged)
     status, said = drain(lab, "r01")
     assert status == 0, said
     defined = fleet.domain(B, "evil").XMLDesc(INACTIVE)
     print(defined[defined.index("<disk") : defined.rindex("</disk>")])
-    fleet.cut_power(B)  # any next boot will do
-    lab.command("undo")
-    wait_for(lambda: (copy := fleet.copies("evil").get(B)) and copy.state == "running", 120)
+    fleet.domain(B, "evil").destroy()
+    start_when_settled(fleet.domain(B, "evil"))
     is_written = soon(lambda: kernel.read_bytes() != before, 15)
     return is_written, f"the domain has written the victim's {KERNEL}: {bool(is_written)}"
 

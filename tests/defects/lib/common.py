@@ -1,15 +1,14 @@
 """What all the scripts share. See ../README.md."""
 
 import contextlib
-import ctypes
 import json
 import os
 import shutil
-import struct
 import subprocess
 import tempfile
 from pathlib import Path
 
+from gangway_lab import processes
 from harness import BIN, Lab, execute
 
 TREE = Path(__file__).resolve().parents[3]
@@ -47,48 +46,10 @@ def json_in(said):
     return json.JSONDecoder().raw_decode(said)[0]
 
 
-def attempt_audit(lab):
-    done = subprocess.run(
-        [BIN / "gangway-lab", "audit", "--dir", lab.layout.root], capture_output=True, text=True
-    )
-    report = json.loads(lab.layout.report.read_text())
-    return {
-        "status": done.returncode,
-        **{key: report.get(key) for key in ("peak_over_cap", "audit")},
-    }
+def hosts_with(lab, guest):
+    """The hosts on which that emulated guest has a process."""
+    spec = str(lab.layout.guest_spec(guest))  # another process may have a dead one's id
+    return sorted({e["host"] for e in lab.log(guest) if spec in processes.arguments(e["pid"])})
 
 
 PAGE = 4096
-split = lambda data: [data[at : at + PAGE] for at in range(0, len(data), PAGE)]
-
-
-def decrypt(key, nonce, text):  # GCM's text is CTR's, from the counter 2
-    command = [
-        "openssl",
-        "enc",
-        "-d",
-        "-aes-256-ctr",
-        "-K",
-        key.hex(),
-        "-iv",
-        (nonce + b"\0\0\0\2").hex(),
-    ]
-    return subprocess.run(command, input=text, capture_output=True, check=True).stdout
-
-
-def pages_in(log, key):
-    for at in range(0, len(log), PAGE):
-        if log[at : at + 4] != b"GWF2":
-            continue
-        nonce, body = log[at + 8 : at + 19], at + 64 + 8 * struct.unpack_from("<I", log, at + 4)[0]
-        packed, plain, kind = struct.unpack_from(
-            "<IIB", decrypt(key, nonce + b"\0", log[at + 36 : at + 64]), 16
-        )
-        data = decrypt(key, nonce + b"\1", log[body : body + packed])
-        if packed != plain:
-            out = ctypes.create_string_buffer(plain)
-            ctypes.CDLL("libzstd.so.1").ZSTD_decompress(
-                out, ctypes.c_size_t(plain), data, ctypes.c_size_t(packed)
-            )
-            data = out.raw
-        yield from split(data) if kind == 0 else ()

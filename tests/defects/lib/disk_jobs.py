@@ -3,15 +3,11 @@ and ways to look at it.
 """
 
 import contextlib
-import json
 import os
 import struct
 import subprocess
-import tempfile
 
 import libvirt
-import libvirt_qemu
-from common import attempt
 from harness import wait_for
 from small import image, reconfigure, soon, var_lib
 
@@ -24,7 +20,6 @@ WRITER = bytes.fromhex(
     "440c00000000b000b2806653cd13665bc3"
 )
 DISK_BYTES = 129 << 20
-LIVE = libvirt.VIR_DOMAIN_AFFECT_LIVE
 
 
 def sh(*command):
@@ -58,31 +53,12 @@ def works(domain, seconds=20):
     return bool(soon(lambda: counts(domain)[0] > before + 5, seconds))
 
 
-def lost_writes(path, last):
-    """The confirmed numbers up to `last` that the image does not have."""
-    with tempfile.TemporaryDirectory(
-        dir=os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
-    ) as folder:
-        sh("qemu-img", "convert", "-U", "-O", "raw", path, f"{folder}/flat")
-        with open(f"{folder}/flat", "rb") as flat:
-            read = lambda n: struct.unpack(
-                "<I", os.pread(flat.fileno(), 4, (1 + n % 32768) * 4096)
-            )[0]
-            return [n for n in range(max(1, last - 32000), last + 1) if read(n) != n]
-
-
 def top_of(domain):
     """The file that the domain writes to."""
     from xml.etree import ElementTree
 
     source = ElementTree.fromstring(domain.XMLDesc()).find("devices/disk/source")
     return source.get("file") or source.get("dev")
-
-
-def qemu_state(domain):
-    return json.loads(libvirt_qemu.qemuMonitorCommand(domain, '{"execute":"query-status"}', 0))[
-        "return"
-    ]["status"]
 
 
 def overlay_on(domain, path, flags=0):
@@ -101,17 +77,9 @@ def pivot(domain):
 
 
 def publish_label(lab, name, group):
-    """A label goes with the rest of the domain's description. If publishing it took over 0.1 s, the
-    host has marked the disks, and no other host boots the domain until that mark has gone again."""
+    """Returns once the host has described the domain anew, since a label goes with the rest."""
     lab.gangway("vm", "label", name, "--group", group)
     wait_for(lambda: lab.vms()[name]["group"] == group)
-    wait_for(lambda: not list(lab.layout.guests.rglob(".gangway-changed-*")))
-
-
-def reasons(lab):
-    said = attempt(lab, "drains", "report", "--json")[1]
-    report = json.JSONDecoder().raw_decode(said)[0]
-    return list(dict.fromkeys(move["reason"][:200] for move in report["moves"] if move["reason"]))
 
 
 LUN = "/var/lib/lun"
@@ -134,16 +102,3 @@ def shared_lun(lab, fleet, file):
             os.mknod(var_lib(lab, host) / "lun", 0o60600, os.stat(device).st_rdev)
         reconfigure(lab, list(fleet.uris), lambda config: config["guests"]["allow"].append(LUN))
         yield device
-
-
-def damage(path):
-    """What `qemu-img check` says, if it finds more than leaks."""
-    done = subprocess.run(
-        ["qemu-img", "check", "-U", "-f", "qcow2", str(path)], capture_output=True, text=True
-    )
-    lines = [
-        line
-        for line in (done.stderr + done.stdout).splitlines()
-        if "rror" in line or "ERROR" in line or "Could not" in line
-    ]
-    return "" if done.returncode in (0, 3) else " | ".join(dict.fromkeys(lines[:1] + lines[-1:]))

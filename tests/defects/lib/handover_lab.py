@@ -1,7 +1,6 @@
 """Shared by the scripts."""
 
 import contextlib
-import json
 import os
 import signal
 import subprocess
@@ -9,7 +8,6 @@ import sys
 import time
 import traceback
 
-from common import ask
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, wait_for
 
@@ -54,21 +52,6 @@ def start_drain(lab, *arguments, max_pause="60s"):
         drain = subprocess.Popen([*command, "--max-pause", max_pause], stdout=out, stderr=out)
     lab._drains.append(drain)
     return drain
-
-
-def last_drain(lab):
-    """The report of the newest drain."""
-    drain = ask(lab, "drains", "list")[0]["id"]
-    command = [
-        BIN / "gangway",
-        "--config",
-        lab.layout.client_config,
-        "drains",
-        "report",
-        drain,
-        "--json",
-    ]
-    return json.loads(subprocess.run(command, capture_output=True, text=True).stdout)
 
 
 def show_log(lab, host, *words, last=6):

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from common import attempt, json_in
 from gangway_lab import processes, tables
-from harness import BIN, Lab, execute
+from harness import BIN, execute
 
 A, B, B2 = "r01-h01", "r02-h01", "r02-h02"
 CONTROL = ["control-1", "control-2", "control-3"]
@@ -81,32 +81,6 @@ def all_live(lab, count=0):
         )
 
     assert within(90, live), "not all hosts are live"
-
-
-@contextlib.contextmanager
-def fleet_up(hosts=(1, 2)):
-    """A lab whose hosts all have libvirt, and no guest yet."""
-    from domains import Fleet
-
-    lab = Lab(
-        Path(
-            tempfile.mkdtemp(
-                prefix="gangway-defect-", dir=os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
-            )
-        )
-    )
-    try:
-        yield lab, Fleet(lab, hosts=hosts)
-    finally:
-        lab.down()
-        if not os.environ.get("KEEP"):
-            shutil.rmtree(lab.folder, ignore_errors=True)
-
-
-def image(path, content=b""):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(content.ljust(1 << 20, b"\0"))
-    return path
 
 
 @contextlib.contextmanager

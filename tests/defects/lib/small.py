@@ -7,7 +7,6 @@ import json
 import os
 import re
 import shutil
-import struct
 import subprocess
 import sys
 import tempfile
@@ -19,7 +18,7 @@ from pathlib import Path
 import libvirt
 from common import ask, attempt, json_in
 from domains import Fleet
-from gangway_lab import linux, tables
+from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, Lab, wait_for
 from virt import has_no_job, qemu_processes
@@ -68,11 +67,6 @@ def soon(condition, seconds):
             return None
         time.sleep(0.1)
     return value
-
-
-def on(lab, host, *command):
-    """Runs a command with that host's own /etc/libvirt, /run and /var."""
-    return linux.tool(lab.layout.host(host).enter, *map(str, command))
 
 
 def var_lib(lab, host):
@@ -166,8 +160,8 @@ def arriving_qemu(lab, name, source=A):
     return next(each for each in qemu_processes(lab, name).items() if each[1] != source)
 
 
-def definitions(fleet, name):
-    return [host for host, copy in fleet.copies(name).items() if copy.persistent]
+def hosts_running(fleet, name):
+    return [host for host, copy in fleet.copies(name).items() if copy.state == "running"]
 
 
 def logged(fleet, host, *words):
@@ -190,30 +184,6 @@ def reconfigure(lab, hosts, change):
         lambda: attempt(lab, "host", "list", "--json")[0] == 0
         and all(h["live"] for h in ask(lab, "host", "list"))
     )
-
-
-def obedient_disk(path):
-    """A disk whose boot sector polls its second sector, and obeys what tell() writes there."""
-    code = bytes.fromhex(
-        "31c08ed88ec0"  # xor ax, ax; mov ds, ax; mov es, ax
-        "fbf4"  # again: sti; hlt
-        "b80102bb007eb90200ba8000cd13"  # read the second sector to 0x7e00
-        "31f68736007e85f674e6"  # take its first word into si, and leave 0; jz again
-        "b80103cd13"  # write the sector back
-        "89f0ba0406efebd9"  # out 0x604, si, which is ACPI's sleep control; jmp again
-    )
-    return image(path, code.ljust(510, b"\0") + b"\x55\xaa")
-
-
-POWER_OFF, SLEEP = 0x2000, 0x2400
-
-
-def tell(path, order):
-    """Returns once the guest has taken the order."""
-    with open(path, "r+b") as file:
-        file.seek(512)
-        file.write(struct.pack("<H", order))
-    wait_for(lambda: path.read_bytes()[512:514] == b"\0\0", 30)
 
 
 @contextlib.contextmanager

@@ -1,7 +1,6 @@
 """Steps that several scripts of this folder share."""
 
 import json
-import subprocess
 import sys
 import threading
 import time
@@ -97,40 +96,3 @@ def fullest_second_into(pid, work):
 
 def show_peaks(found, cap):
     return ", ".join(f"{rack} {way} {bits / cap:.2f}" for (rack, way), bits in found.items())
-
-
-def cut_off_but_for_its_api(lab, control_host):
-    rules = """table ip apart {
-        chain arriving { type filter hook input priority 0; iifname uplink tcp dport != 7443 drop; }
-        chain leaving { type filter hook output priority 0; oifname uplink tcp sport != 7443 drop; }
-    }"""
-    subprocess.run(
-        ["ip", "netns", "exec", lab.hosts()[control_host]["netns"], "nft", "-f", "-"],
-        input=rules,
-        text=True,
-        check=True,
-    )
-
-
-def damage_record(lab, key):
-    """Makes a record of the store unreadable. The lab must be on loopback."""
-    from base64 import b64encode
-    from https import Api
-
-    port = json.loads(lab.layout.description.read_text())["ports"]["store"]
-    etcd = Api(lab, "control-1", f"{lab.hosts()['control-1']['address']}:{port}")
-    etcd.json(
-        "POST /v3/kv/put",
-        {"key": b64encode(key.encode()).decode(), "value": b64encode(b"\xff\xff").decode()},
-    )
-    wait_for(lambda: key in ask(lab, "status")["unreadable_records"], 20)
-
-
-def dead_control_hosts(lab):
-    from gangway_lab import processes
-
-    return [
-        name
-        for name, host in lab.hosts().items()
-        if name.startswith("control-") and not processes.is_alive(host["pid"])
-    ]

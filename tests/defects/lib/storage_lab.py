@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -76,6 +77,18 @@ def black_out_the_store(lab):
     return leader
 
 
+def copy_store(lab, source, target):
+    """The control hosts lose power meanwhile."""
+    for name in CONTROL:
+        lab.command("strike", "power-loss", name)
+    for name in CONTROL:
+        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
+        shutil.rmtree(places[target], ignore_errors=True)
+        shutil.copytree(places[source], places[target])
+    for name in CONTROL:
+        lab.command("undo", "power-loss", name)
+
+
 def children(pid):
     return list(processes.descendants(pid))
 
@@ -92,10 +105,6 @@ def pid_with(lab, *words):
 
 def etcd_pid(lab, name):
     return pid_with(lab, "etcd", f"--name={name}")
-
-
-def supervisor_pid(lab, name):
-    return pid_with(lab, "gangwayd", "store", str(lab.layout.host(name).config))
 
 
 def etcdctl(lab, name, *arguments, timeout=20):

@@ -7,7 +7,6 @@ import shutil
 import subprocess
 
 from harness import BIN
-from small import with_breakpoints
 
 KERNEL = BIN.parent / "lib/gangway-lab/kvm/6.12"
 
@@ -52,21 +51,6 @@ def domain_xml(
 def console(lab, name):
     file = lab.layout.guests / f"{name}.console"
     return file.read_text(errors="replace") if file.exists() else ""
-
-
-def with_witness(lab, name):
-    with_breakpoints(lab, name)
-    spec = lab.layout.guest_spec(name)
-    spec.write_text(json.dumps(json.loads(spec.read_text()) | {"witness": True}))
-
-
-def witnessed(lab, name):
-    """The SHA-256 of all RAM at the last move's pause, and at its resume."""
-    lines = lab.log(name)
-    at = max(i for i, line in enumerate(lines) if line.get("loaded"))
-    return [line for line in lines[:at] if line["event"] == "pause"][-1]["sha256"], lines[at][
-        "sha256"
-    ]
 
 
 def moves(lab):

@@ -8,8 +8,7 @@ With `control`, it comes a little earlier, before the root is sent."""
 import subprocess
 import sys
 
-from small import A, end_of, held_at, patient, run, start_drain, with_breakpoints
-from test_restart_gate import hosts_running
+from small import A, end_of, held_at, hosts_running, patient, run, start_drain, with_breakpoints
 
 
 def case(lab, fleet):

@@ -40,17 +40,25 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.host }} is unreachable and owns guests, which wait until it is known to be off."
+          summary: "{{ $labels.host }} is unreachable and has guests. If it has lost power, run gangway host confirm-off."
       - alert: GangwayGuestsDown
-        # A start that fails and is tried again must not reset the timer.
-        expr: >-
-          gangway_guests{state=~"stopped|failed|paused"} > 0
-          or (max_over_time(gangway_guests{state="stopped"}[90s]) > 0
-              and ignoring(state) gangway_guests{state=~"booting|restoring"} > 0)
+        expr: gangway_guests{state=~"stopped|failed|paused"} > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} guests are {{ $labels.state }}. See gangway vm list."
+      # A guest whose starts fail goes from state to state, which resets the timer above.
+      - alert: GangwayGuestsDown
+        expr: gangway_guest_down_seconds > 120
+        labels: {severity: critical, state: down}
+        annotations:
+          summary: "A guest has been down for {{ $value | humanizeDuration }}. See gangway vm list."
+      - alert: GangwayMoveUnsettled
+        expr: gangway_unsettled_guests > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The moves of {{ $value }} domains wait for you. gangway vm list gives the command."
       - alert: GangwayGuestsUnknown
         expr: gangway_guests{state="unknown"} > 0
         for: 5m
@@ -58,7 +66,7 @@ groups:
         annotations:
           summary: "Nobody can tell whether {{ $value }} guests run. See gangway vm list."
       - alert: GangwayGuestsSlowToStart
-        expr: gangway_guests{state=~"booting|restoring|found"} > 0
+        expr: gangway_guests{state=~"booting|restoring"} > 0
         for: 15m
         labels: {severity: critical}
         annotations:

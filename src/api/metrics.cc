@@ -105,6 +105,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
   }
   metrics.add("gangway_doubled_guests", "Domains that two hosts run.",
               status.doubled_guests_size());
+  metrics.add("gangway_unsettled_guests", "Domains whose moves wait for an administrator.",
+              status.unsettled_guests_size());
   metrics.add("gangway_images", "Committed images.", status.images().images());
   metrics.add("gangway_images_under_replicated", "Images with too few replicas on live hosts.",
               status.images().under_replicated());
@@ -112,6 +114,21 @@ void add_cluster(Metrics& metrics, const Status& status) {
               status.images().unreachable());
   metrics.add("gangway_images_off_rack", "Images with a replica outside their rack.",
               status.images().off_rack());
+}
+
+void add_time_down(Metrics& metrics, const control::Records& records) {
+  Duration longest{};
+  for (const auto& [name, since] : records.down_since()) {
+    const proto::GuestRecord& guest = *records.guest(name);
+    // A first start that is only slow has an alert of its own.
+    const bool is_starting = guest.state() == proto::GuestRecord::BOOTING ||
+                             guest.state() == proto::GuestRecord::RESTORING;
+    if (!is_starting || !guest.restart().failed_on().empty())
+      longest = std::max(longest, now() - since);
+  }
+  metrics.add("gangway_guest_down_seconds",
+              "The longest time for which a guest has now been stopped, or has failed to start.",
+              to_seconds(longest));
 }
 
 void add_pauses(Metrics& metrics, const Drain& drain) {
@@ -197,6 +214,7 @@ Task<Response> scrape(net::Credentials& credentials, control::Coordinator* coord
     metrics.add("gangway_coordinator", "Whether this host is the coordinator.", leads);
     if (leads) {
       add_cluster(metrics, status);
+      add_time_down(metrics, coordinator->records());
       add_drains(metrics, control::DrainApi(*coordinator).list_drains(), coordinator->records());
     }
   }

@@ -9,11 +9,12 @@
 #include "control/doctor/checkup.h"
 #include "control/doctor/trial.h"
 #include "control/reconciler.h"
+#include "page/compression.h"
 
 namespace gangway::api {
 namespace {
 
-using control::ClusterApi, control::DrainApi, control::GuestApi;
+using control::ClusterApi, control::DomainApi, control::DrainApi, control::GuestApi;
 
 constexpr Duration kPromptRequest = 1s;  // no client gives a request up so soon
 
@@ -37,6 +38,23 @@ auto pass_to(auto& api, auto method) {
   return [&api, method](auto in, const Request& request) {
     return with_reply((api.*method)(std::move(in), request.caller.name));
   };
+}
+
+void require_administrator(const Request& request, std::string_view what) {
+  if (request.caller.role != net::Identity::Role::kAdmin)
+    throw Error(Error::kDenied, "only an administrator may read {}", what);
+}
+
+VmDefinition unpack(const proto::SavedDomain& saved) {
+  constexpr size_t kMaxXmlBytes = kMiB;
+  if (saved.xml_bytes() > kMaxXmlBytes)
+    throw Error(Error::kCorrupt, "a domain's XML cannot have {} bytes", saved.xml_bytes());
+  const Buffer xml = page::decompress(Buffer::copy_of(as_bytes(saved.xml())), saved.xml_bytes());
+  VmDefinition definition;
+  definition.set_xml(std::string(as_text(xml.span())));
+  definition.set_saved_unix_ms(saved.saved_unix_ms());
+  definition.set_saved_by(saved.author());
+  return definition;
 }
 
 }  // namespace
@@ -130,10 +148,11 @@ void Service::add_place_routes() {
   // Gives a rack a cap of its own, or takes it away.
   routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap",
                                  pass_to(cluster_, &ClusterApi::set_rack_cap));
-  // Confirms that a host has no power, so that its guests are started elsewhere.
+  // Confirms that a host has no power. Its emulated guests are started elsewhere, and domains that
+  // were arriving there return to their sources, shut off.
   routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off",
                                  pass_to(cluster_, &ClusterApi::confirm_off));
-  // Forgets a host that has left for good, and its domains. One that is unknown is no error.
+  // Forgets a host that has left for good. One that is unknown is no error.
   routes_.add<ForgetHost, Empty>("POST /v1/hosts/{host}/forget",
                                  pass_to(cluster_, &ClusterApi::forget_host));
   // Lists the groups' rules.
@@ -153,8 +172,10 @@ void Service::add_place_routes() {
 
 void Service::add_guest_routes() {
   // Lists the guests.
-  routes_.add<Empty, VmList>("GET /v1/vms",
-                             [this](auto, auto&) { return at_once(guests_.list_vms()); });
+  routes_.add<Empty, VmList>("GET /v1/vms", [this](auto, auto&) -> Task<VmList> {
+    co_await coordinator_.informed_reconciler();
+    co_return guests_.list_vms();
+  });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", pass_to(guests_, &GuestApi::create_vms));
   // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
@@ -164,12 +185,19 @@ void Service::add_guest_routes() {
   // hosts.
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", pass_to(guests_, &GuestApi::reboot_vms));
   // Sets a libvirt domain's tenant, isolation or group, in the domain's own metadata.
-  routes_.add<LabelVm, VmList>("POST /v1/vms/label", pass_to(guests_, &GuestApi::label_vm));
+  routes_.add<LabelVm, VmList>("POST /v1/vms/label", pass_to(domains_, &DomainApi::label));
+  // Gives the definition that a domain's last move saved. For administrators only.
+  routes_.add<Named, VmDefinition>(
+      "GET /v1/vms/{name}/definition", [this](auto in, auto& request) -> Task<VmDefinition> {
+        require_administrator(request, "a domain's definition");  // it may have passwords
+        co_return unpack(co_await domains_.saved(in.name()));
+      });
+  // Says which host keeps a domain whose move cannot end by itself, and makes it startable there.
+  routes_.add<SettleVm, SettledVm>("POST /v1/vms/{name}/settle",
+                                   pass_to(domains_, &DomainApi::settle));
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
-    if (request.caller.role != net::Identity::Role::kAdmin) {
-      throw Error(Error::kDenied, "only an administrator may read a guest's memory");
-    }
+    require_administrator(request, "a guest's memory");
     const std::string guest = Path(request.path()).parent_path().filename();
     ImageSource source = guests_.locate_image(guest);
     spdlog::info("{} exports the image of guest={}", request.caller.name, guest);

@@ -3,6 +3,7 @@
 #include "api/history.h"
 #include "api/routes.h"
 #include "control/requests/cluster_api.h"
+#include "control/requests/domain_api.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/guest_api.h"
 #include "ledger/server/election.h"
@@ -30,6 +31,7 @@ class Service {
 
   control::Coordinator& coordinator_;
   control::DrainApi drains_{coordinator_};
+  control::DomainApi domains_{coordinator_};
   control::GuestApi guests_{coordinator_};
   control::ClusterApi cluster_{coordinator_};
   ledger::Ledger& ledger_;

@@ -59,8 +59,12 @@ Client& Invocation::client() {
   return client_.emplace(config.empty() ? kDefaultConfig : config, parse_duration(timeout));
 }
 
-void Invocation::show(const Json& result, std::string_view words) const {
-  fmt::print("{}{}", json ? print_json(result, 2) : printable(words),
+void Invocation::show(const Json& result, std::string_view words, Words kind) const {
+  const bool is_exact = kind == Words::kExact && isatty(STDOUT_FILENO) == 0;
+  fmt::print("{}{}",
+             json       ? print_json(result, 2)
+             : is_exact ? std::string(words)
+                        : printable(words),
              json || !words.ends_with('\n') ? "\n" : "");
   if (std::fflush(stdout) != 0 && errno != EPIPE)  // a reader such as `head` may have enough
     throw Error(Error::kFailed, "writing the result: {}", std::generic_category().message(errno));

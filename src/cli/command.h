@@ -19,8 +19,10 @@ class Invocation {
   ExitStatus status = kSuccess;
 
   Client& client();
-  // Prints a command's result: as JSON if that was asked for, or else in words.
-  void show(const Json& result, std::string_view words) const;
+  // Prints a command's result: as JSON if that was asked for, or else in words. Exact words are
+  // made safe only for a terminal.
+  enum class Words { kPrintable, kExact };
+  void show(const Json& result, std::string_view words, Words kind = Words::kPrintable) const;
 
  private:
   std::optional<Client> client_;

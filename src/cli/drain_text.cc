@@ -99,13 +99,15 @@ std::string note_on(const api::PlannedMove& move) {
 }
 
 std::string verdict(const api::Drain& drain) {
-  if (drain.state() != DrainRecord::FINISHED) {
-    return fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(), state_of(drain),
-                       places(drain));
-  }
   std::string text;
+  for (const api::Straggler& domain : drain.stranded())
+    text += fmt::format("STRANDED {}: {}.\n", domain.guest(), domain.reason());
+  if (drain.state() != DrainRecord::FINISHED) {
+    return text + fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(),
+                              state_of(drain), places(drain));
+  }
   if (!drain.inactive_domains().empty()) {
-    text =
+    text +=
         fmt::format("These domains are defined there but do not run, and were not moved:\n  {}\n",
                     fmt::join(drain.inactive_domains(), "\n  "));
   }

@@ -100,22 +100,18 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
   return record->memory_bytes() - std::min(taken, record->memory_bytes());
 }
 
-bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host,
-                       LibvirtHosts::For purpose) const {
-  return free_memory(host) >= guest.memory_bytes() &&
+bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
+  return inventory.knows(host) && free_memory(host) >= guest.memory_bytes() &&
          !(is_exclusive(guest.group()) &&
            (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
-         can_run(guest.name(), host, purpose);
+         can_run(guest.name(), host);
 }
 
-bool ClusterView::can_run(const std::string& guest, const std::string& host,
-                          LibvirtHosts::For purpose) const {
-  const proto::GuestRecord* record = ledger.guests.find(guest);
+bool ClusterView::can_run(const std::string& guest, const std::string& host) const {
+  const proto::GuestRecord* record = records.guest(guest);
   if (record == nullptr || !record->definition().has_libvirt()) return true;
-  const auto why_not = purpose == LibvirtHosts::For::kMove ? ledger::why_it_must_stay
-                                                           : ledger::why_it_must_boot_at_home;
-  return libvirt.judge(record->definition(), host, purpose).answer == LibvirtHosts::Verdict::kCan &&
-         why_not(record->definition()).empty();
+  return libvirt.judge(record->definition(), host).answer == LibvirtHosts::Verdict::kCan &&
+         ledger::why_it_must_stay(record->definition()).empty();
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {
@@ -142,6 +138,10 @@ std::string ClusterView::why_held_on_host(const std::string& guest, const std::s
     return fmt::format("Gangway cannot control it on {}; see `gangway status`", host);
   }
   return "";
+}
+
+bool ClusterView::has_yet_to_settle(const std::string& guest, const std::string& host) const {
+  return std::ranges::count(records.unsettled_on(host), guest, &proto::MoveRecord::guest) > 0;
 }
 
 Names ClusterView::exclusive_groups(const std::string& host) const {

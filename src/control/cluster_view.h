@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/inventory/inventory.h"
 #include "control/libvirt_hosts.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
@@ -28,9 +29,14 @@ class ClusterView {
   RackLinks racks;
   StoreQuorum quorum{settings.store_members, records, network};
   LibvirtHosts libvirt{records, term, racks};
-  // Fencing sets these two, and says what they mean.
-  std::function<bool(const std::string& host)> is_known_off;
-  std::function<Task<bool>(std::string host)> is_off_now;
+  Fencing fencing{records, term, racks, network};
+  Inventory inventory{records, term, racks, fencing};
+
+  // Whether all racks and hosts that will answer promptly have told this term what they have.
+  bool is_polled() const { return racks.all_polled() && inventory.is_loaded(); }
+  Task<bool> await_polled() {
+    return term.until([this] { return is_polled(); }, 2 * RackLinks::kTimeout);
+  }
 
   // By drain: the racks between which it has replicas copied. Its cap holds there too.
   std::map<std::string, Names> replica_racks;
@@ -55,17 +61,17 @@ class ClusterView {
   std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
 
   uint64_t free_memory(const std::string& host) const;
-  bool fits(const proto::GuestDefinition& guest, const std::string& host,
-            LibvirtHosts::For purpose = LibvirtHosts::For::kMove) const;
+  bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
   // False for a domain that must stay, or until `libvirt` has heard that the host could run it.
-  bool can_run(const std::string& guest, const std::string& host,
-               LibvirtHosts::For purpose = LibvirtHosts::For::kMove) const;
+  bool can_run(const std::string& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
   bool has_failed_disk(const std::string& host) const;
   bool takes_guests(const std::string& host) const;  // live, and not cordoned
   // Why a guest's host cannot start a move of it now, or empty.
   std::string why_held_on_host(const std::string& guest, const std::string& host) const;
+  // Whether the host still has the move file of an earlier move of this guest, or may have.
+  bool has_yet_to_settle(const std::string& guest, const std::string& host) const;
   // The groups that want separate hosts and have a guest on this one, or on its way there.
   Names exclusive_groups(const std::string& host) const;
   bool is_exclusive(const std::string& group) const;

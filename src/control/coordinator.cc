@@ -118,13 +118,9 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
 
 // An unreadable record may be the strictest, so nothing is relaxed while there is one.
 void Coordinator::adopt_safest_settings() {
-  if (records_.settings.unreadable().empty()) {
-    settings_.copies = 0;
-    settings_.restart_domains = true;
-  }
+  if (records_.settings.unreadable().empty()) settings_.copies = 0;
   for (const auto& [name, each] : all_settings()) {
     settings_.copies = std::max(settings_.copies, each.copies());
-    settings_.restart_domains &= each.restart_domains();
   }
   settings_.unknown.clear();
   for (const auto& [name, entry] : records_.settings.unreadable()) {
@@ -149,27 +145,19 @@ std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const 
   all[self].set_member_address(own_settings_.member_address);
   all[self].set_rack(own_settings_.rack);
   all[self].set_copies(own_settings_.copies);
-  all[self].set_restart_domains(own_settings_.restart_domains);
   return all;
 }
 
 std::vector<std::string> Coordinator::differing_settings() const {
-  std::vector<std::string> copies, restarts, differing;
+  std::vector<std::string> copies, differing;
   bool copies_differ = false;
-  bool restarts_differ = false;
   for (const auto& [name, each] : all_settings()) {
     copies.push_back(fmt::format("{} on {}", each.copies(), name));
-    restarts.push_back(fmt::format("{} on {}", each.restart_domains(), name));
     copies_differ |= each.copies() != settings_.copies;
-    restarts_differ |= each.restart_domains() != settings_.restart_domains;
   }
   if (copies_differ) {
     differing.push_back(
         fmt::format("control.copies is {}; the highest counts", fmt::join(copies, ", ")));
-  }
-  if (restarts_differ) {
-    differing.push_back(
-        fmt::format("control.restart_domains is {}; false counts", fmt::join(restarts, ", ")));
   }
   return differing;
 }
@@ -224,6 +212,12 @@ Task<std::shared_ptr<Reconciler>> Coordinator::confirmed_reconciler() {
   const auto confirmed = reconciler();
   co_await confirmed->cluster.term.settle_changes();
   if (confirmed != reconciler()) throw not_leader();
+  co_return confirmed;
+}
+
+Task<std::shared_ptr<Reconciler>> Coordinator::informed_reconciler() {
+  const auto confirmed = co_await confirmed_reconciler();
+  co_await confirmed->cluster.inventory.await_loaded();
   co_return confirmed;
 }
 

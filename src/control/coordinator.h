@@ -36,6 +36,7 @@ class Coordinator {
 
   std::shared_ptr<Reconciler> reconciler() const;            // throws unless leading
   Task<std::shared_ptr<Reconciler>> confirmed_reconciler();  // the same, after catch_up()
+  Task<std::shared_ptr<Reconciler>> informed_reconciler();   // and once it has the inventory
   Records& records() { return records_; }
   // Says which of the control hosts' settings differ. The safest is in force meanwhile.
   std::vector<std::string> differing_settings() const;
@@ -49,8 +50,7 @@ class Coordinator {
   net::Network& network_;
   ledger::Election& election_;
   const Settings own_settings_;
-  Settings settings_ =
-      own_settings_;  // with the safest `copies` and `restart_domains` of all hosts
+  Settings settings_ = own_settings_;  // with the safest `copies` of all hosts
   Records records_;
   std::shared_ptr<Reconciler> reconciler_;
 };

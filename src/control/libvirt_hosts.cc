@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "ledger/rules/aliases.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/questions.h"
 
@@ -11,34 +10,19 @@ namespace {
 
 // A libvirtd that has just started needs seconds to learn what its QEMU can do.
 constexpr Duration kNeedsTimeout = 15s;
-constexpr Duration kListTimeout = 2s;
 constexpr Duration kLeaderDelay = 1s;
 constexpr Duration kKeepFor = 5min;
 constexpr size_t kMaxNeedBytes = 256 * kKiB;  // in one question
-constexpr size_t kMaxInactive = 500;          // they go into a drain's record
 
 }  // namespace
 
-bool LibvirtHosts::has_libvirt(const std::string& host) const {
-  const proto::HostRecord* record = records_.ledger.hosts.find(host);
-  return record != nullptr && record->has_libvirt();
-}
-
-bool LibvirtHosts::may_run_domains(const std::string& host) const {
-  const proto::HostRecord* record = records_.ledger.hosts.find(host);
-  return record == nullptr || record->has_libvirt() || record->has_unmanaged_libvirt();
-}
-
 Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
                                                           proto::AskLibvirt question) {
-  Duration timeout =
-      question.needs().empty() && !question.list_unmovable() ? kListTimeout : kNeedsTimeout;
-  if (question.timeout_ms() > 0) timeout = question.timeout_ms() * 1ms;
+  const Duration timeout = question.timeout_ms() > 0 ? question.timeout_ms() * 1ms : kNeedsTimeout;
   question.set_timeout_ms(timeout / 1ms);
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const std::string& host : hosts) {
-    const bool can_answer = question.list_domains() ? may_run_domains(host) : has_libvirt(host);
-    if (!can_answer || !racks_.live(host)) continue;
+    if (!records_.has_libvirt(host) || !racks_.live(host)) continue;
     questions.try_emplace(records_.rack_of(host), question).first->second.add_hosts(host);
   }
   for (auto& [rack, own] : questions)
@@ -60,20 +44,14 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
     absl::flat_hash_map<std::string, uint32_t> numbers;
     std::vector<std::tuple<std::string, Known, std::vector<uint32_t>>> asked;
     for (size_t bytes = 0; !guests.empty() && bytes < kMaxNeedBytes; guests.pop_back()) {
-      const proto::GuestRecord* guest = records_.ledger.guests.find(guests.back());
+      const proto::GuestRecord* guest = records_.guest(guests.back());
       if (guest == nullptr || !guest->definition().has_libvirt()) continue;
       const proto::LibvirtDomain& domain = guest->definition().libvirt();
+      if (domain.digest() == 0) continue;  // it has just moved, and its host has yet to describe it
       std::vector<std::string> needs = ledger::needs_to_ask(domain);
-      needs.push_back(fmt::format("name {} {}", ledger::alias_of(domain.uuid()), domain.name()));
+      needs.push_back(fmt::format("name {} {}", domain.uuid(), domain.name()));
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
-      known.move_needs = needs.size();
-      for (const uint32_t position : domain.needs_of_moves_alone()) {
-        if (std::cmp_greater_equal(position, domain.needs_size())) continue;
-        const auto found = std::ranges::find(needs, domain.needs(static_cast<int>(position)));
-        if (found != needs.end()) known.of_moves_alone.insert(found - needs.begin());
-      }
-      needs.insert(needs.end(), domain.boot_needs().begin(), domain.boot_needs().end());
       for (const std::string& need : needs) {
         const auto [entry, is_new] = numbers.try_emplace(need, numbers.size());
         own.push_back(entry->second);
@@ -99,10 +77,8 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
     absl::erase_if(known_, [](const auto& entry) { return now() > entry.second.asked + kKeepFor; });
     for (auto& [name, known, own] : asked) {
       known.answered = answered;
-      for (size_t i = 0; i < own.size(); ++i) {
-        if (!lacking[own[i]]) continue;
-        auto& of_moves = known.of_moves_alone.contains(i) ? known.lacking_to_move : known.lacking;
-        (i < known.move_needs ? of_moves : known.lacking_to_boot).push_back(lacking[own[i]]);
+      for (const uint32_t need : own) {
+        if (lacking[need]) known.lacking.push_back(lacking[need]);
       }
       known_[name] = std::move(known);
     }
@@ -130,12 +106,11 @@ Task<std::optional<std::vector<std::string>>> LibvirtHosts::ask_host(std::string
 void LibvirtHosts::rule_out(const std::string& guest, const std::string& host, std::string reason) {
   const auto known = known_.find(guest);
   if (known == known_.end()) return;
-  known->second.lacking_to_move.push_back(
-      std::make_shared<Lacking>(Lacking{{host, std::move(reason)}}));
+  known->second.lacking.push_back(std::make_shared<Lacking>(Lacking{{host, std::move(reason)}}));
 }
 
 void LibvirtHosts::want(const std::string& guest, Time since) {
-  const proto::GuestRecord* record = records_.ledger.guests.find(guest);
+  const proto::GuestRecord* record = records_.guest(guest);
   if (record == nullptr || !record->definition().has_libvirt() || asking_.contains(guest)) return;
   if (knows(record->definition()) && known_.at(guest).asked >= since) return;
   wanted_.insert(guest);
@@ -153,16 +128,12 @@ Names LibvirtHosts::take_turn() {
   std::set<std::string_view> needs;
   Names turn;
   std::erase_if(wanted_, [&](const std::string& name) {
-    const proto::GuestRecord* guest = records_.ledger.guests.find(name);
+    const proto::GuestRecord* guest = records_.guest(name);
     if (guest == nullptr) return true;
     size_t& bytes = spent[guest->owner()];
     if (bytes >= kBytesEach) return false;
-    const proto::LibvirtDomain& domain = guest->definition().libvirt();
-    for (const auto* list : {&domain.needs(), &domain.boot_needs()}) {
-      for (const std::string& need : *list) {
-        if (needs.insert(need).second)
-          bytes += need.size() + (ledger::is_cpu(need) ? kCostOfCpu : 0);
-      }
+    for (const std::string& need : guest->definition().libvirt().needs()) {
+      if (needs.insert(need).second) bytes += need.size() + (ledger::is_cpu(need) ? kCostOfCpu : 0);
     }
     return turn.insert(name).second;
   });
@@ -185,30 +156,19 @@ bool LibvirtHosts::knows(const proto::GuestDefinition& guest) const {
 }
 
 LibvirtHosts::Verdict LibvirtHosts::judge(const proto::GuestDefinition& guest,
-                                          const std::string& host, For purpose) const {
+                                          const std::string& host) const {
   if (!guest.has_libvirt()) return {};
   const Known& known = value_at(known_, guest.name());
   if (!knows(guest) || !known.answered->contains(host)) {
-    return has_libvirt(host) ? Verdict{Verdict::kUnknown}
-                             : Verdict{Verdict::kCannot, "has no libvirt_uri in its configuration"};
+    return records_.has_libvirt(host)
+               ? Verdict{Verdict::kUnknown}
+               : Verdict{Verdict::kCannot, "has no libvirt_uri in its configuration"};
   }
-  for (const auto* list : {&known.lacking_to_move, &known.lacking}) {
-    if (list == &known.lacking_to_move && purpose == For::kBoot) continue;
-    for (const auto& lacking : *list) {
-      const auto found = lacking->find(host);
-      if (found != lacking->end()) return {Verdict::kCannot, found->second};
-    }
+  for (const auto& lacking : known.lacking) {
+    const auto found = lacking->find(host);
+    if (found != lacking->end()) return {Verdict::kCannot, found->second};
   }
   return {};
-}
-
-std::string LibvirtHosts::why_not_boot(const proto::GuestDefinition& guest,
-                                       const std::string& host) const {
-  if (!guest.has_libvirt()) return "";
-  for (const auto& lacking : value_at(known_, guest.name()).lacking_to_boot) {
-    if (const auto found = lacking->find(host); found != lacking->end()) return found->second;
-  }
-  return "";
 }
 
 LibvirtHosts::Obstacle LibvirtHosts::why_none_can_run(const proto::GuestDefinition& guest,
@@ -244,85 +204,20 @@ Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::Dra
     answers[answer.host()] = answer;
   std::map<std::string, std::string> reasons;
   for (const std::string& name : records_.guests_in(drain)) {
-    const proto::GuestRecord& guest = *records_.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *records_.guest(name);
     if (!guest.definition().has_libvirt() || !racks_.live(guest.owner())) continue;
     const auto answer = answers.find(guest.owner());
     if (answer == answers.end() || !answer->second.error().empty()) {
       reasons[name] = "its host has not said whether it can be moved";
-    } else if (answer->second.unmovable().contains(name)) {
-      reasons[name] = excerpt(answer->second.unmovable().at(name));
+      continue;
+    }
+    const proto::LibvirtDomain& domain = guest.definition().libvirt();
+    for (const std::string& own : {domain.name(), ledger::unique_name(domain)}) {
+      if (answer->second.unmovable().contains(own))
+        reasons[name] = excerpt(answer->second.unmovable().at(own));
     }
   }
   co_return reasons;
-}
-
-Task<> LibvirtHosts::list_domains(Names hosts, Time since) {
-  std::erase_if(hosts, [&](const std::string& host) {
-    return !may_run_domains(host) || value_at(listed_, host).asked >= since;
-  });
-  if (hosts.empty()) co_return;
-  const Time asked = now();
-  proto::AskLibvirt question;
-  question.set_list_domains(true);
-  const auto answers = co_await ask(hosts, question);
-  for (const std::string& host : hosts) {
-    if (listed_[host].asked < asked) listed_[host] = {asked};
-  }
-  for (const auto& answer : answers) {
-    if (listed_[answer.host()].asked == asked) listed_[answer.host()].answer = answer;
-  }
-}
-
-std::string LibvirtHosts::why_ledger_is_incomplete(const std::string& host) const {
-  if (!may_run_domains(host) || !racks_.live(host)) return "";
-  const auto& answer = value_at(listed_, host).answer;
-  if (!answer || !answer->error().empty()) return "its libvirt does not answer";
-  Names missing(answer->active().begin(), answer->active().end());
-  for (const std::string& guest : records_.ledger.guests_of(host)) {
-    missing.erase(records_.ledger.guests.find(guest)->definition().libvirt().name());
-  }
-  if (missing.empty()) return "";
-  return fmt::format("it runs the domain {}, which has not been taken up; its log says why",
-                     excerpt(*missing.begin()));
-}
-
-std::string LibvirtHosts::why_in_use(const proto::DrainRecord& drain) const {
-  for (const std::string& host : records_.hosts_in(drain)) {
-    const auto& answer = value_at(listed_, host).answer;
-    if (!answer) continue;
-    if (!answer->error().empty()) {
-      return fmt::format("libvirt on {} does not answer ({})", host, excerpt(answer->error()));
-    }
-    if (!answer->active().empty()) {
-      return fmt::format("libvirt on {} runs the domain {}", host, excerpt(answer->active(0)));
-    }
-    if (!answer->unsettled().empty()) {
-      return fmt::format("{} is still tidying up after {}", host, excerpt(answer->unsettled(0)));
-    }
-  }
-  return "";
-}
-
-Names LibvirtHosts::silent(Names hosts, Time since) const {
-  std::erase_if(hosts, [&](const std::string& host) {
-    const Listed& listed = value_at(listed_, host);
-    return !may_run_domains(host) || (listed.answer && listed.asked >= since);
-  });
-  return hosts;
-}
-
-std::vector<std::string> LibvirtHosts::inactive_domains(
-    const proto::DrainRecord& drain, const std::vector<std::string>& earlier) const {
-  std::vector<std::string> domains = earlier;
-  for (const std::string& host : records_.hosts_in(drain)) {
-    const auto& answer = value_at(listed_, host).answer;
-    if (!answer || !answer->error().empty()) continue;
-    std::erase_if(domains, [&](const std::string& each) { return each.ends_with(" on " + host); });
-    for (const std::string& name : answer->inactive()) {
-      if (domains.size() < kMaxInactive) domains.push_back(excerpt(name) + " on " + host);
-    }
-  }
-  return domains;
 }
 
 }  // namespace gangway::control

@@ -87,8 +87,6 @@ void RackLinks::follow_leaders() {
     if (std::exchange(link.leader, leader.revision) != 0) {
       link.failed_at = link.heard = now();
       hosts_[link.leader_host].left = now();  // even if it is back before the next roll call
-      if (link.connection && link.connection->has_peer_hung_up())
-        note_hung_up(rack, link.leader_host);
       disconnect(link);
     }
     link.leader_host = leader.record.host();
@@ -117,7 +115,6 @@ Task<> RackLinks::follow(std::string rack, etcd::Revision leader, proto::LeaderR
     std::optional<Error> error;
     if (!has_left(rack)) error = co_await try_await(keep_in_sync(rack, leader, record));
     if (replaced()) break;
-    if (link.connection && link.connection->has_peer_hung_up()) note_hung_up(rack, record.host());
     if (link.reachable) {
       spdlog::warn("lost {}, the leader of rack {}: {}", record.host(), rack,
                    error ? error->what() : "");
@@ -208,18 +205,8 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
 
   const bool was_complete = std::exchange(link.hosts_complete, report.hosts_complete());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
-  for (const std::string& host : report.hung_up()) note_hung_up(rack, host);
-  for (const proto::HostHealth& host : report.hosts()) {
-    if (records_.rack_of(host.name()) == rack) hosts_[host.name()].has_hung_up = false;
-  }
   if (!report.hosts_unchanged() || was_complete != link.hosts_complete || was_given_up)
     update_health(rack);
-}
-
-void RackLinks::note_hung_up(const std::string& rack, const std::string& host) {
-  if (records_.rack_of(host) != rack || std::exchange(hosts_[host].has_hung_up, true)) return;
-  changed_.insert(host);
-  term_.wake();
 }
 
 void RackLinks::update_health(const std::string& rack) {
@@ -230,6 +217,10 @@ void RackLinks::update_health(const std::string& rack) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
       hosts_[host].standstills = standstills_in(*heard);
+      if (std::exchange(hosts_[host].inventory, heard->inventory()) != heard->inventory()) {
+        new_inventories_.insert(host);
+        term_.wake();
+      }
       if (std::exchange(hosts_[host].slow, heard->slow()) != heard->slow()) {
         spdlog::info("host {} is {}", host, proto::Slowness_Name(heard->slow()));
         term_.wake();

@@ -34,6 +34,8 @@ class RackLinks {
   // Follows new leaders, gives up on silent racks, and adds the hosts that came or went to
   // `changes`.
   void step(Changes& changes);
+  // The hosts whose Health::inventory has changed since the last call.
+  Names take_new_inventories() { return std::exchange(new_inventories_, {}); }
   void close();
 
   void set_spec(const std::string& rack, RackSpec spec);
@@ -51,7 +53,7 @@ class RackLinks {
     uint64_t bytes_per_second = 0;
     uint64_t incarnation = 0;  // of its daemon
     proto::Slowness slow = proto::NOT_SLOW;
-    bool has_hung_up = false;  // as in proto::RackReport; it has not been heard since
+    uint64_t inventory = 0;                                  // its digest
     std::map<uint32_t, proto::Standstill::Why> standstills;  // by the checksum of a guest's name
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
@@ -144,7 +146,6 @@ class RackLinks {
   proto::SyncRack compose(Link& link) const;
   void absorb(const std::string& rack, const proto::SyncRack& sent,
               const proto::RackReport& report);
-  void note_hung_up(const std::string& rack, const std::string& host);
   void update_health(const std::string& rack);
   void mark(const std::string& host, Health::Presence presence);
   bool has_left(const std::string& rack) const;  // its leader, for another rack
@@ -156,6 +157,7 @@ class RackLinks {
   std::map<std::string, Link> links_;
   absl::flat_hash_map<std::string, Health> hosts_;
   Names changed_;
+  Names new_inventories_;
   Time last_step_ = now();
   bool all_polled_ = false;
   Time last_first_answer_ = now() + 1s;  // the first may take longer than the gaps between them

@@ -20,7 +20,8 @@ constexpr Duration kWithdrawalWait = 5s;
 
 Task<> Reconciler::serve() {
   LeaderTerm& term = cluster.term;
-  cluster.records.follow([&term] { term.wake(); });
+  cluster.records.follow([&term] { term.wake(); },
+                         std::bind_front(&Inventory::note_verdict, &cluster.inventory));
   Changes changes{.places = true, .drains = true, .leaders = true};
   for (const auto& [name, host] : cluster.ledger.hosts.all()) changes.hosts.insert(name);
   while (!term.over()) {
@@ -39,7 +40,8 @@ Task<> Reconciler::serve() {
 
 void Reconciler::step(Changes changes) {
   cluster.racks.step(changes);
-  fencing.step(changes);
+  cluster.fencing.step(changes);
+  cluster.inventory.step(changes);
   step_drains(changes);
   sync_racks();
   if (publishing_.is_due()) publish_silent_racks();
@@ -47,7 +49,7 @@ void Reconciler::step(Changes changes) {
   const auto affected = affected_guests(changes);
   uncommitted_moves.step(changes);
   recovery.step(changes, affected);
-  twins.step();
+  troubles.step();
   images.step(changes, affected);
 
   if (gc_.is_due()) tidy_up();
@@ -222,10 +224,13 @@ const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const 
 
 api::Drain Reconciler::progress(const std::string& drain, const SafetyEvidence& evidence) const {
   const proto::DrainRecord& record = record_of(drain);
-  if (record.state() == proto::DrainRecord::FINISHED)
-    return final_progress(cluster, record, evidence);
   const auto& known = value_at(drains_, drain);
-  return known ? known->progress(record) : summarise(cluster.records, record);
+  api::Drain progress = record.state() == proto::DrainRecord::FINISHED
+                            ? final_progress(cluster, record, evidence)
+                        : known ? known->progress(record)
+                                : summarise(cluster.records, record);
+  add_stranded(cluster, progress);
+  return progress;
 }
 
 }  // namespace gangway::control

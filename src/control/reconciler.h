@@ -1,8 +1,8 @@
 #pragma once
 
+#include "control/controllers/domain_troubles.h"
 #include "control/controllers/image_replicas.h"
 #include "control/controllers/recovery.h"
-#include "control/controllers/twins.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/drain.h"
 #include "control/drain/safety.h"
@@ -22,10 +22,9 @@ class Reconciler {
 
   const Time began = now();
   ClusterView cluster;
-  Fencing fencing{cluster};
-  UncommittedMoves uncommitted_moves{cluster, fencing};
-  Recovery recovery{cluster, fencing, [this](const std::string& name) { return drain_of(name); }};
-  Twins twins{cluster};
+  UncommittedMoves uncommitted_moves{cluster};
+  Recovery recovery{cluster, [this](const std::string& name) { return drain_of(name); }};
+  DomainTroubles troubles{cluster};
   ImageReplicas images{cluster};
 
   // Administrators' changes are checked against each other's results, so they take turns.

@@ -1,5 +1,7 @@
 #include "control/records.h"
 
+#include <ranges>
+
 #include "base/names.h"
 #include "control/settings.h"
 #include "ledger/rules/uncommitted.h"
@@ -19,17 +21,32 @@ bool still_keeps(const proto::GuestRecord* guest, const proto::Image& image,
   });
 }
 
+bool awaits_restart(const proto::GuestRecord& guest) {
+  using State = proto::GuestRecord;
+  if (guest.state() == State::RUNNING || guest.state() == State::DELETING) return false;
+  return guest.state() == State::STOPPED || guest.state() == State::FAILED || guest.has_restart();
+}
+
 }  // namespace
 
 Records::Records(ledger::Ledger& ledger) : ledger(ledger) {
   observe_guests();
+  observe_moves();
   observe_others();
 }
 
 void Records::observe_guests() {
   ledger.guests.observe([this](const std::string& name, const auto* before, const auto* after) {
-    if (before) count(name, *before, -1);
-    if (after) count(name, *after, +1);
+    if (const auto* seen = before ? before : listed(name)) count(name, *seen, -1);
+    if (const auto* seen = after ? after : listed(name)) count(name, *seen, +1);
+    if (before) moving_as_.erase(before->definition().libvirt().uuid());
+    if (after && after->definition().has_libvirt())
+      moving_as_[after->definition().libvirt().uuid()] = name;
+    if (after && awaits_restart(*after)) {
+      down_since_.try_emplace(name, now());
+    } else {
+      down_since_.erase(name);
+    }
     if (!after || !after->has_uncommitted()) {
       handed_over_.erase(name);
     } else if (!before || before->uncommitted().move().id() != after->uncommitted().move().id()) {
@@ -54,13 +71,23 @@ void Records::observe_guests() {
       }
     });
   });
+}
+
+void Records::observe_moves() {
   ledger.moves.observe([this](const std::string& name, const auto* before, const auto* after) {
     if (before) {
       Names& moves = moves_of_[before->gang()];
       moves.erase(name);
       if (moves.empty()) moves_of_.erase(before->gang());
+      for (const std::string& end : before->domain().unsettled()) {
+        if (ledger.unsettled_moves_of(end).empty()) unsettled_hosts_.erase(end);
+      }
     }
-    if (after) moves_of_[after->gang()].insert(name);
+    if (after) {
+      moves_of_[after->gang()].insert(name);
+      for (const std::string& end : after->domain().unsettled()) unsettled_hosts_.insert(end);
+      if (after->has_domain() && on_verdict_) on_verdict_(before, *after);
+    }
     note([&](Changes& changes) {
       // A hostile host can write a tombstone for another's open move. The outcome replaces it.
       if (!before || (after && after->outcome() != before->outcome()))
@@ -122,14 +149,6 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   loads_[guest.owner()].guests += sign;
   states_[guest.state()] += sign;
   if (ledger::committed_image(guest) != nullptr) images_ += sign;
-  if (guest.is_doubled()) sign > 0 ? void(doubled_.insert(name)) : void(doubled_.erase(name));
-  if (guest.definition().has_libvirt() && guest.state() == proto::GuestRecord::RUNNING) {
-    const std::string& uuid = guest.definition().libvirt().uuid();
-    Names& same = running_as_[uuid];
-    sign > 0 ? void(same.insert(name)) : void(same.erase(name));
-    same.size() > 1 ? void(shared_uuids_.insert(uuid)) : void(shared_uuids_.erase(uuid));
-    if (same.empty()) running_as_.erase(uuid);
-  }
   if (!guest.has_move() && !guest.has_uncommitted()) return;
   occupy(guest.has_move() ? guest.move().destination() : guest.uncommitted().move().source());
   add_count(moving_in_, group, sign);
@@ -157,9 +176,66 @@ void Records::stage(etcd::Transaction& to, const std::string& guest, etcd::Revis
   }
 }
 
-void Records::follow(std::function<void()> wake) {
+void Records::list(const std::string& name, Listed guest) {
+  if (guest && guest->definition().name() != name) {
+    auto renamed = std::make_shared<proto::GuestRecord>(*guest);
+    renamed->mutable_definition()->set_name(name);
+    guest = std::move(renamed);
+  }
+  const Listed before = value_at(listed_, name);
+  if (before == guest ||
+      (before && guest && before->SerializeAsString() == guest->SerializeAsString())) {
+    return;
+  }
+  const bool counts = ledger.guests.find(name) == nullptr;
+  if (before) {
+    if (counts) count(name, *before, -1);
+    listed_on_[before->owner()].erase(name);
+    listed_.erase(name);
+  }
+  if (guest) {
+    if (counts) count(name, *guest, +1);
+    listed_on_[guest->owner()].insert(name);
+    listed_[name] = std::move(guest);
+  }
+  note([&](Changes& changes) { changes.guests.insert(name); });
+}
+
+const proto::GuestRecord* Records::listed(std::string_view name) const {
+  return value_at(listed_, name).get();
+}
+
+const proto::GuestRecord* Records::guest(std::string_view name) const {
+  const proto::GuestRecord* record = ledger.guests.find(name);
+  return record != nullptr || ledger.guests.unreadable().contains(name) ? record : listed(name);
+}
+
+Names Records::guests_of(std::string_view host) const {
+  Names names = ledger.guests_of(host);
+  for (const std::string& name : value_at(listed_on_, as_key(host))) {
+    if (guest(name) == listed(name)) names.insert(name);
+  }
+  return names;
+}
+
+std::vector<const proto::GuestRecord*> Records::guests(std::string_view prefix) const {
+  const auto part_of = [&](const auto& map) {
+    return std::ranges::subrange(map.lower_bound(prefix), map.end()) |
+           std::views::take_while([&](const auto& each) { return each.first.starts_with(prefix); });
+  };
+  std::vector<const proto::GuestRecord*> all;
+  for (const auto& [name, stored] : part_of(ledger.guests.all())) all.push_back(&stored.record);
+  for (const auto& [name, each] : part_of(listed_)) {
+    if (guest(name) == each.get()) all.push_back(each.get());
+  }
+  return all;
+}
+
+void Records::follow(std::function<void()> wake, OnVerdict on_verdict) {
   GANGWAY_CHECK(!wake || !wake_);  // one term at a time
   wake_ = std::move(wake);
+  on_verdict_ = std::move(on_verdict);
+  while (!listed_.empty()) list(std::string(listed_.begin()->first), nullptr);
   changes_ = {};
 }
 
@@ -173,8 +249,24 @@ const Records::Load& Records::load(std::string_view host) const {
   return value_at(loads_, as_key(host));
 }
 
-const Names& Records::running_as(const std::string& uuid) const {
-  return value_at(running_as_, uuid);
+const std::string& Records::moving_as(const std::string& uuid) const {
+  return value_at(moving_as_, uuid);
+}
+
+std::vector<const proto::MoveRecord*> Records::unsettled_on(const std::string& host) const {
+  std::vector<const proto::MoveRecord*> moves;
+  for (const std::string& name : ledger.unsettled_moves_of(host))
+    moves.push_back(ledger.moves.find(name));
+  return moves;
+}
+
+bool Records::has_libvirt(std::string_view host) const {
+  return value_at(ledger.hosts.all(), host).record.has_libvirt();
+}
+
+bool Records::may_run_domains(std::string_view host) const {
+  const proto::HostRecord* record = ledger.hosts.find(host);
+  return record == nullptr || record->has_libvirt() || record->has_unmanaged_libvirt();
 }
 
 const Names& Records::hosts_in(std::string_view rack) const { return value_at(racks_, rack); }
@@ -195,9 +287,8 @@ Names Records::hosts_in(const proto::DrainRecord& drain) const {
 std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) const {
   std::vector<std::string> guests;
   for (const auto& host : drain.has_trial() ? Names{drain.trial().source()} : hosts_in(drain)) {
-    for (const auto& guest : ledger.guests_of(host)) {
-      if (ledger.guests.find(guest)->owner() == host && evicts(drain, guest, host))
-        guests.push_back(guest);
+    for (const auto& name : guests_of(host)) {
+      if (guest(name)->owner() == host && evicts(drain, name, host)) guests.push_back(name);
     }
   }
   return guests;
@@ -235,7 +326,7 @@ bool Records::cordoned(std::string_view host) const {
 }
 
 bool Records::may_be_switched_off(std::string_view host) const {
-  return cordoned(host) && ledger.guests_of(host).empty();
+  return cordoned(host) && guests_of(host).empty();
 }
 
 uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {

@@ -27,6 +27,9 @@ struct Changes {
 
 // The ledger, with the coordinator's own tables and with indexes that avoid full scans. Every
 // control host keeps it current, so that any of them can take over at once. Loop only.
+//
+// It also has the one view of all guests. The ledger has the emulated guests and the domains that
+// are moving. The coordinator's Inventory lists the other active domains here, for its term.
 class Records {
  public:
   explicit Records(ledger::Ledger& ledger);  // before the cache starts
@@ -43,6 +46,15 @@ class Records {
   void stage(etcd::Transaction& to, const std::string& guest, etcd::Revision revision,
              const ledger::Effect& effect) const;
 
+  // A guest by its record if it has one, and otherwise as its host lists it. Null if neither.
+  const proto::GuestRecord* guest(std::string_view name) const;
+  Names guests_of(std::string_view host) const;  // as Ledger::guests_of(), and those that it lists
+  std::vector<const proto::GuestRecord*> guests(std::string_view prefix = "") const;
+
+  using Listed = std::shared_ptr<const proto::GuestRecord>;
+  void list(const std::string& name, Listed guest);  // under that name; null removes it
+  const proto::GuestRecord* listed(std::string_view name) const;  // even if it has a record
+
   struct Load {
     uint32_t guests = 0;
     uint64_t memory = 0;                     // of those, and of the other instances that moves keep
@@ -53,6 +65,8 @@ class Records {
   const std::map<std::string, Names, std::less<>>& racks() const { return racks_; }
   const Names& hosts_in(std::string_view rack) const;
   const std::string& rack_of(std::string_view host) const;  // empty if there is no such host
+  bool has_libvirt(std::string_view host) const;
+  bool may_run_domains(std::string_view host) const;  // with or without Gangway
   // Of a drain's places, which are racks or hosts.
   Names hosts_in(const proto::DrainRecord& drain) const;
   std::vector<std::string> answer_keys(const Names& hosts) const;  // of those that are registered
@@ -70,12 +84,14 @@ class Records {
   bool may_be_switched_off(std::string_view host) const;
   uint64_t cap_within(std::string_view rack, uint64_t cap) const;  // lowered to the rack's own
 
-  const Names& moving() const { return moving_; }            // guests with an open move
-  const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
-  const Names& doubled() const { return doubled_; }          // domains that two hosts run
-  // The RUNNING guests that have this UUID, and the UUIDs that have more than one.
-  const Names& running_as(const std::string& uuid) const;
-  const Names& shared_uuids() const { return shared_uuids_; }
+  const Names& moving() const { return moving_; }               // guests with an open move
+  const Names& uncommitted() const { return uncommitted_; }     // guests with an uncommitted move
+  const std::string& moving_as(const std::string& uuid) const;  // a domain's record, or empty
+  // The hosts for whose Settled a decided move of a domain waits, and those moves.
+  const Names& unsettled_hosts() const { return unsettled_hosts_; }
+  std::vector<const proto::MoveRecord*> unsettled_on(const std::string& host) const;
+  // By guest: when this host saw it stop, if it has not run since.
+  const std::map<std::string, Time>& down_since() const { return down_since_; }
   // Since this host saw the handover. The time in the record is from another host's clock.
   Duration uncommitted_for(const std::string& guest) const;
   // When this host last saw the guest change its state or its instance; long ago if it has not.
@@ -87,14 +103,17 @@ class Records {
   const std::map<proto::GuestRecord::State, uint32_t>& states() const { return states_; }
   uint32_t images() const { return images_; }
 
-  // Changes are noted, and `wake` is called, only while it is set.
-  void follow(std::function<void()> wake);
+  // Changes are noted, and these are called, only while `wake` is set. It forgets the listed
+  // guests.
+  using OnVerdict = std::function<void(const proto::MoveRecord* before, const proto::MoveRecord&)>;
+  void follow(std::function<void()> wake, OnVerdict on_verdict = {});
   Changes take_changes() { return std::exchange(changes_, {}); }
 
  private:
   void count(const std::string& name, const proto::GuestRecord& guest, int sign);
   void note(const std::function<void(Changes&)>& change);
   void observe_guests();
+  void observe_moves();
   void observe_others();
 
   absl::node_hash_map<std::string, Load> loads_;
@@ -103,9 +122,11 @@ class Records {
   Names open_drains_;
   Names moving_;
   Names uncommitted_;
-  Names doubled_;
-  absl::node_hash_map<std::string, Names> running_as_;
-  Names shared_uuids_;
+  std::map<std::string, Listed, std::less<>> listed_;
+  absl::node_hash_map<std::string, Names> listed_on_;
+  absl::node_hash_map<std::string, std::string> moving_as_;
+  Names unsettled_hosts_;
+  std::map<std::string, Time> down_since_;
   absl::flat_hash_map<std::string, Time> handed_over_;
   absl::flat_hash_map<std::string, Time> started_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
@@ -113,6 +134,7 @@ class Records {
   std::map<proto::GuestRecord::State, uint32_t> states_;
   uint32_t images_ = 0;
   std::function<void()> wake_;
+  OnVerdict on_verdict_;
   Changes changes_;
 };
 

@@ -12,13 +12,11 @@ constexpr uint64_t kMinCap = 2'000'000;  // below it, heartbeats alone would cro
 struct Settings {
   uint64_t default_cap = 0;  // bits a second
   uint32_t copies = 2;
-  std::vector<std::string> power_probe;  // a command, or empty
-  etcd::Members store_members;           // so that no drain takes a majority of them away
-  std::string rack;                      // in which this control host stands, or empty
-  bool restart_domains = true;  // whether the domains of a host that is off are started elsewhere
+  etcd::Members store_members;  // so that no drain takes a majority of them away
+  std::string rack;             // in which this control host stands, or empty
   std::string boot_id;          // of this control host
   // The key of another control host's settings, if this one has never been able to read them. They
-  // may ask for more copies, or forbid restarts. The coordinator sets it.
+  // may ask for more copies. The coordinator sets it.
   std::string unknown;
   std::string member_address;  // this host's entry of store_members; empty with an external store
 };

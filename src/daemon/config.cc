@@ -115,7 +115,17 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
                    "daemon_memory", "tls", "log", "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const ConfigTable control = root.table("control");
-  control.allow_only({"api", "default_cap", "copies", "power_probe", "restart_domains"});
+  if (control.has("power_probe")) {
+    control.reject("power_probe",
+                   "has been removed; delete that line, and have your fencing run `gangway host "
+                   "confirm-off HOST` once it has cut a host's power");
+  }
+  if (control.has("restart_domains")) {
+    control.reject("restart_domains",
+                   "has been removed, since Gangway no longer restarts domains; delete that line, "
+                   "and leave restarts to your manager, or see `gangway vm definition --help`");
+  }
+  control.allow_only({"api", "default_cap", "copies"});
   const ConfigTable store = root.table("store");
   store.allow_only({"members", "external"});
   // `external` lets a site run the store with its own tools for etcd; the gain was not measured. It
@@ -133,14 +143,6 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   if (!host.external_store) host.coordinator.member_address = host.members.at(root.name("name"));
   if (root.has("rack")) host.coordinator.rack = root.name("rack");
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
-  // A probe has a dead host's guests restarted without an operator's `confirm-off`; the time saved
-  // was not measured. It is off because only the site knows the command, and a probe that wrongly
-  // says "off" can start a guest twice. Set it wherever a host's power can be read reliably. See
-  // journal/unobserved-hosts.md and journal/bugs/probe-that-is-wrong-for-one-host.md.
-  if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
-  if (control.has("restart_domains")) {
-    host.coordinator.restart_domains = control.flag("restart_domains");
-  }
   return host;
 }
 

@@ -23,7 +23,6 @@ constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
-constexpr int kMaxInheritedHosts = 512;
 constexpr size_t kMaxLastWorkBytes = 16 * kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
@@ -41,9 +40,6 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
       coordinator_term_(elected.coordinator_term()) {
   view_.clear_cap_bits_per_second();
   view_.clear_gangs();
-  // Any host may have led before. With a list that is full, every later view would be refused.
-  const int inherited_hosts = std::min(view_.unconfirmed_size(), kMaxInheritedHosts);
-  hung_up_.assign(view_.unconfirmed().end() - inherited_hosts, view_.unconfirmed().end());
 }
 
 void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current) {
@@ -149,10 +145,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
     throw Error(Error::kInvalid, "that Join is malformed");
   }
   Host& host = hosts_[name];
-  if (host.join.health().slow() != request.health().slow() ||
-      host.join.health().has_unpublished() != request.health().has_unpublished()) {
-    note_hosts_changed();
-  }
+  if (host.join.health().slow() != request.health().slow()) note_hosts_changed();
   host.join = request;
   host.join.mutable_health()->set_name(name);
   host.join.mutable_health()->set_incarnation(request.incarnation());
@@ -161,7 +154,6 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
 
   if (host.connection) host.connection->close("it joined again");
   host.connection = connection;
-  std::erase(hung_up_, name);
   note_hosts_changed();
   spawn("watching " + name, [self = shared_from_this(), name, connection]() -> Task<> {
     const std::string reason = co_await connection->watch();
@@ -170,8 +162,6 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
       co_return;
     }
     spdlog::warn("lost {}: {}", name, reason);
-    if (connection->has_peer_hung_up() || host->second.join.health().has_unpublished())
-      self->hung_up_.push_back(name);
     self->hosts_.erase(host);
     ++self->health_version_;
     self->note_hosts_changed();
@@ -211,10 +201,6 @@ Task<> Leader::publish_views(int hosts_absent) {
       next.set_id(random_id());
       view_ = next;
       ++health_version_;
-    }
-    view_.mutable_unconfirmed()->Assign(hung_up_.begin(), hung_up_.end());
-    for (const auto& [name, host] : hosts_) {
-      if (host.join.health().has_unpublished()) view_.add_unconfirmed(name);
     }
     publish();
     if (slowness_in(view_, name_) != proto::NOT_SLOW) co_return co_await resign();
@@ -297,7 +283,6 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
       proto::HostHealth& health = *report.add_hosts() = host.join.health();
       health.set_slow(slowness_in(view_, name));
     }
-    report.mutable_hung_up()->Add(hung_up_.begin(), hung_up_.end());
   }
   for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());

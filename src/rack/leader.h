@@ -51,7 +51,6 @@ class Leader : public std::enable_shared_from_this<Leader> {
   bool stopped_ = false;
 
   std::map<std::string, Host> hosts_;
-  std::vector<std::string> hung_up_;  // as in proto::RackReport
   bool hosts_changed_ = true;
   uint64_t health_version_ = 1;
   bool hosts_complete_ = false;

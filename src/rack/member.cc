@@ -24,8 +24,7 @@ bool same(const proto::Standstill& a, const proto::Standstill& b) {
 
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
-  return more - less > more / 8 || a.slow() != b.slow() ||
-         a.has_unpublished() != b.has_unpublished() ||
+  return more - less > more / 8 || a.slow() != b.slow() || a.inventory() != b.inventory() ||
          !std::ranges::equal(a.standstills(), b.standstills(), same);
 }
 
@@ -37,7 +36,6 @@ void check_view(const proto::RackView& view) {
     return is_name(gang.id()) && gang.fingerprint_bytes() >= 1 && gang.fingerprint_bytes() <= 8;
   };
   if (view.hosts_size() > kMaxHosts || view.gangs_size() > kMaxGangs ||
-      view.unconfirmed_size() > kMaxHosts || !std::ranges::all_of(view.unconfirmed(), is_name) ||
       !std::ranges::all_of(view.gangs(), is_sound)) {
     throw Error(Error::kInvalid, "the leader's view of the rack is malformed");
   }
@@ -198,7 +196,7 @@ Task<> Member::report_health(net::ConnectionPtr leader, proto::Join join) {
 proto::HostHealth Member::health() const {
   proto::HostHealth health = health_();
   health.set_slow(slowness_);
-  health.set_has_unpublished(has_unpublished_);
+  health.set_inventory(inventory_);
   health.mutable_standstills()->Add(standstills_.begin(), standstills_.end());
   return health;
 }
@@ -306,8 +304,8 @@ void Member::set_slowness(proto::Slowness slowness) {
   health_changed_.notify();
 }
 
-void Member::set_has_unpublished(bool has_unpublished) {
-  if (std::exchange(has_unpublished_, has_unpublished) != has_unpublished)
+void Member::set_inventory(uint64_t digest) {
+  if (std::exchange(inventory_, digest) != digest)
     health_changed_.notify();  // report_health() waits for that
 }
 

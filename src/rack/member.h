@@ -33,7 +33,7 @@ class Member {
   bool is_slow(std::string_view name) const;  // by that view
   // Tells the leader whether this host is slow. The view follows, if the leader agrees.
   void set_slowness(proto::Slowness slowness);
-  void set_has_unpublished(bool has_unpublished);  // as in proto::HostHealth
+  void set_inventory(uint64_t digest);  // as in proto::HostHealth
   // Tells the leader, and so the coordinator, which of this host's guests do not run.
   void set_standstills(const std::vector<proto::Standstill>& standstills);
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
@@ -69,7 +69,7 @@ class Member {
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::Slowness slowness_ = proto::NOT_SLOW;
-  bool has_unpublished_ = false;
+  uint64_t inventory_ = 0;
   std::vector<proto::Standstill> standstills_;
   CondVar health_changed_;  // in any of those
   proto::RackView view_;

@@ -61,7 +61,7 @@ void forget_host(Invocation& invocation, const Options& options) {
     throw Error(Error::kNotFound, "there is no host {}", options.name);
   invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/forget", api::Empty(),
                                        {.reply = 75s});
-  invocation.show({{"host", options.name}}, options.name + " and its domains are forgotten.");
+  invocation.show({{"host", options.name}}, options.name + " is forgotten.");
 }
 
 void list_racks(Invocation& invocation, const Options&) {
@@ -174,13 +174,18 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command = add(host, "confirm-off", "Confirm that an unreachable host has no power", confirm_off);
   command->add_option("HOST", options->name, "The host")->required();
   command->footer(
-      "Its guests are then started elsewhere. If the host is only cut off, they will run in two\n"
-      "places: look at its power, not at its network.");
-  command = add(host, "forget", "Forget a host that has left, and its domains", forget_host);
+      "Its emulated guests are then started elsewhere, and a domain that was arriving there "
+      "returns\n"
+      "to its source, shut off. Its other domains stay down. If the host is only cut off, guests "
+      "can\n"
+      "run in two places: look at its power, not at its network.\n\n"
+      "A fencing script runs this after it has cut the power, and before it restores it. It asks\n"
+      "nothing, is safe to repeat, and exits with 0 once that boot of the host counts as ended.");
+  command = add(host, "forget", "Forget a host that has left for good", forget_host);
   command->add_option("HOST", options->name, "The host")->required();
   command->footer(
-      "Its domains are left as they are, and are never restarted. Its daemon must be stopped,\n"
-      "or its certificate revoked: otherwise it registers again.");
+      "Its domains are left as they are. Its daemon must be stopped, or its certificate revoked:\n"
+      "otherwise it registers again.");
 
   CLI::App& group = add_family(app, "group", "Set rules for groups of guests");
   add(group, "list", "List the groups' rules", list_groups);

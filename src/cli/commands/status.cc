@@ -93,6 +93,8 @@ void status(Invocation& invocation, const Options&) {
   }
   for (const std::string& guest : status.doubled_guests())
     columns.add({"RUNS TWICE", guest + "; `gangway vm list` says where"});
+  for (const std::string& guest : status.unsettled_guests())
+    columns.add({"UNSETTLED", guest + "; `gangway vm list` says what to do"});
   for (const std::string& key : status.unreadable_records()) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }

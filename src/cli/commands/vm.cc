@@ -16,6 +16,7 @@ constexpr int kMaxRounds = 10;                    // of such a minute
 struct Options {
   std::string file;
   std::string name;
+  std::string host;
   std::vector<std::string> names;
   std::optional<std::string> older_than;
   std::optional<std::string> tenant, group;
@@ -42,7 +43,8 @@ api::VmList wait_for_guests(Client& client, const std::string& route,
 
 // Why a guest does not run matters more than its move.
 std::string note_on(const api::Vm& vm) {
-  if (vm.state() != "running" && !vm.last_error().empty()) return vm.last_error();
+  const bool is_urgent = vm.state() != "running" || vm.kind() == "libvirt";
+  if (is_urgent && !vm.last_error().empty()) return vm.last_error();
   if (!vm.note().empty()) return vm.note();
   if (!vm.destination().empty()) return "moving to " + vm.destination();
   if (vm.uncommitted_source().empty()) {
@@ -103,6 +105,32 @@ void list(Invocation& invocation, const Options&) {
                  vm.image_hosts().empty() ? "-" : joined(vm.image_hosts(), ","), note_on(vm)});
   }
   invocation.show(to_json(list)["vms"], columns.text());
+  if (list.silent_hosts().empty()) return;
+  fmt::print(stderr, "Silent hosts, whose guests may be missing here or out of date: {}.\n",
+             joined(list.silent_hosts()));
+}
+
+void definition(Invocation& invocation, const Options& options) {
+  check_name("a guest", options.name);
+  const auto saved =
+      invocation.client().call<api::VmDefinition>("GET /v1/vms/" + options.name + "/definition");
+  fmt::print(stderr, "Saved {}. The domain may have been changed since.\n",
+             saved.saved_unix_ms() != 0 ? local_time(saved.saved_unix_ms())
+                                        : "by an earlier release, at an unknown time");
+  invocation.show(to_json(saved), saved.xml(), Invocation::Words::kExact);
+}
+
+void settle(Invocation& invocation, const Options& options) {
+  check_name("a guest", options.name);
+  api::SettleVm request;
+  request.set_host(options.host);
+  const auto settled = invocation.client().call<api::SettledVm>(
+      "POST /v1/vms/" + options.name + "/settle", request, kStarting);
+  invocation.show(to_json(settled),
+                  settled.active()
+                      ? fmt::format("{} runs on {}.", options.name, options.host)
+                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`.",
+                                    options.name, options.host, settled.uuid()));
 }
 
 void remove_guests(Invocation& invocation, const Options& options) {
@@ -196,14 +224,14 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "It returns once they all run. A guest that exists with the same definition is left as it\n"
       "is, so the command is safe to repeat.");
   add(vm, "list", "List the guests", list);
-  add(vm, "delete", "Stop guests, and delete them and their images", remove_guests)
+  add(vm, "delete", "Stop emulated guests, and delete them and their images", remove_guests)
       ->add_option("NAME", options->names, "The guests")
       ->required();
-  command = add(vm, "reboot", "Start failed or stopped guests again", reboot);
+  command = add(vm, "reboot", "Start failed or stopped emulated guests again", reboot);
   command->add_option("NAME", options->names, "The guests")->required();
   command->footer(
       "A failed guest is booted from its definition. A stopped one no longer waits for silent\n"
-      "hosts, or for its own: first make sure that none of them runs it, or will start it.\n"
+      "hosts: first make sure that none of them runs it.\n"
       "An image that only silent hosts have is given up, and the guest is booted.");
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
@@ -219,7 +247,23 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "Whether they share pages only within their tenant");
   add_value(command, "--group", "NAME", options->group, "Their group; \"\" for none");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
-  command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);
+  command = add(vm, "definition", "Print the XML that a domain's last move saved", definition);
+  command->add_option("NAME", options->name, "The guest")->required();
+  command->footer(
+      "Its date goes to standard error. Gangway never boots it, since the domain's disks may have\n"
+      "changed since. To bring up the domain of a dead host, check them, and give the XML to\n"
+      "`virsh define` on another host. Undefine it on the dead host before that starts domains "
+      "again.");
+  command = add(vm, "settle", "Say which host keeps a domain whose move cannot end", settle);
+  command->add_option("NAME", options->name, "The guest")->required();
+  add_value(command, "--on", "HOST", options->host, "The host that keeps it")->required();
+  command->footer(
+      "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
+      "start`\n"
+      "works there. A copy that the move had paused is ended, and the other end undefines its "
+      "own.");
+  command = add(vm, "export-image", "Save an emulated guest's memory as of its last move, raw",
+                export_image);
   command->add_option("NAME", options->name, "The guest")->required();
   command->add_option("FILE", options->file, "The file to write")->required();
 

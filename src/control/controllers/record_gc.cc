@@ -13,18 +13,29 @@ constexpr size_t kBatch = 100;
 template <typename Record>
 Task<> remove(ClusterView& cluster, const ledger::Table<Record>& table,
               std::vector<std::string> names) {
+  const etcd::Revision chosen_at = cluster.ledger.cache.revision();
   for (size_t first = 0; first < names.size(); first += kBatch) {
     etcd::Transaction transaction;
     for (size_t i = first; i < std::min(first + kBatch, names.size()); ++i) {
-      table.erase(transaction, names[i], table.revision(names[i]));
+      const etcd::Revision revision = table.revision(names[i]);
+      if (revision <= chosen_at) table.erase(transaction, names[i], revision);
     }
     if (!co_await cluster.term.write(std::move(transaction))) co_return;
   }
 }
 
+// A verdict waits for an end that is off, however long. Without it, that end would stay fenced.
 Task<> remove_moves(ClusterView& cluster, const std::string& gang) {
-  const Names& moves = cluster.records.moves_of(gang);
-  return remove(cluster, cluster.ledger.moves, {moves.begin(), moves.end()});
+  const auto is_awaited = [&](const std::string& end) {
+    return cluster.ledger.hosts.find(end) != nullptr ||
+           cluster.ledger.hosts.unreadable().contains(end);
+  };
+  std::vector<std::string> settled;
+  for (const std::string& name : cluster.records.moves_of(gang)) {
+    if (std::ranges::none_of(cluster.ledger.moves.find(name)->domain().unsettled(), is_awaited))
+      settled.push_back(name);
+  }
+  return remove(cluster, cluster.ledger.moves, std::move(settled));
 }
 
 // A drain's totals and its report are made from its events, so those last as long as the drain.

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "ledger/rules/domains.h"
-
 namespace gangway::control {
 namespace {
 
@@ -26,28 +24,14 @@ bool is_behind_same_cordons(const Records& records, const proto::DrainRecord& dr
                            !records.place(host).cordoned());
 }
 
-// A domain's needs are those of its former host until its owner has described it. They then name
-// the firmware variables and the TPM that it has left there.
-std::string why_not_boot(const ClusterView& cluster, const proto::GuestRecord& guest,
-                         const std::string& host) {
-  const auto is_local_state = [](const std::string& need) {
-    return need.starts_with("state local-");
-  };
-  if (host == guest.defined_by() &&
-      std::ranges::any_of(guest.definition().libvirt().boot_needs(), is_local_state)) {
-    return "has only the firmware variables or the TPM that it left behind there";
-  }
-  return cluster.libvirt.why_not_boot(guest.definition(), host);
-}
-
 }  // namespace
 
-std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
-                        const proto::GuestRecord& guest, ledger::Start start, HostChoice choice) {
+std::string choose_host(const ClusterView& cluster, const proto::GuestRecord& guest,
+                        ledger::Start start, const HostChoice& choice) {
   const Records& records = cluster.records;
   const auto* drain = records.drain_of(guest.owner());
   // The owner's leader may not have noticed yet that it is off.
-  const bool owner_is_off = !fencing.evidence(guest).empty() &&
+  const bool owner_is_off = !cluster.fencing.evidence(guest).empty() &&
                             cluster.ledger.hosts.find(guest.owner())->boot_id() == guest.boot_id();
   bool stays_in_drain = false;
   const auto suits = [&](const std::string& host) {
@@ -55,7 +39,6 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
     if (rack.empty() || !cluster.racks.live(host) || !cluster.racks.reachable(rack)) return false;
     if (records.may_be_switched_off(host)) return false;
     const bool is_own = host == guest.owner();
-    if (!(is_own ? choice.own : choice.others)) return false;
     // A cordon keeps new guests out. A host's own may stay, if they have nowhere else to go.
     const bool is_barred =
         (records.cordoned(host) && !(is_own && choice.has_waited)) ||
@@ -66,10 +49,8 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
         !cluster.has_disk_for(guest.definition(), host)) {
       return false;
     }
-    if (host != guest.owner() && !why_not_boot(cluster, guest, host).empty()) return false;
     // Its room on its owner is still counted as taken.
-    return is_own ? !owner_is_off
-                  : cluster.fits(guest.definition(), host, LibvirtHosts::For::kBoot);
+    return is_own ? !owner_is_off : cluster.fits(guest.definition(), host);
   };
 
   // Nearest first: no copying at all, then none across the core.
@@ -83,7 +64,7 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
     circles.push_back({guest.owner()});
     circles.push_back(records.hosts_in(records.rack_of(guest.owner())));
   }
-  const auto& failed = guest.restart().failed_on();
+  const auto& failed = choice.failed;
   const auto is_untried = [&](const std::string& host) {
     return !has(failed, host) && suits(host);
   };
@@ -102,19 +83,6 @@ std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
   // If all have failed, they take turns.
   const auto earliest = std::ranges::find_if(failed, suits);
   return host.empty() && earliest != failed.end() ? *earliest : host;
-}
-
-std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& domain) {
-  std::string reason = ledger::why_it_must_boot_at_home(domain.definition());
-  if (!reason.empty()) return fmt::format("{}, since {}", domain.owner(), reason);
-  std::string awaited = "an uncordoned host that has room for it and could run it";
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
-    if (host == domain.owner()) continue;
-    reason = cluster.libvirt.judge(domain.definition(), host, LibvirtHosts::For::kBoot).reason;
-    if (reason.empty()) reason = why_not_boot(cluster, domain, host);
-    if (!reason.empty()) return fmt::format("{}; {} {}", awaited, host, reason);
-  }
-  return awaited;
 }
 
 }  // namespace gangway::control

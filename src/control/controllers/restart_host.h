@@ -1,22 +1,18 @@
-// Chooses the host on which a lost guest is started again. Loop only.
+// Chooses the host on which a lost emulated guest is started again. Loop only.
 #pragma once
 
-#include "control/controllers/fencing.h"
+#include "control/cluster_view.h"
 #include "ledger/rules/restarts.h"
 
 namespace gangway::control {
 
 struct HostChoice {
-  bool own = true;
-  bool others = true;
   bool has_waited = false;  // then a drain's `to` no longer counts, nor its own host's cordon
+  std::vector<std::string> failed;  // the hosts that could not start it, the latest last
 };
 
-// Empty if no host suits. One that has just failed to start the guest comes last.
-std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
-                        const proto::GuestRecord& guest, ledger::Start start, HostChoice choice);
-
-// For a domain that no host suits. It completes "it waits for".
-std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& domain);
+// Empty if no host suits. Those that have failed come last, and then take turns.
+std::string choose_host(const ClusterView& cluster, const proto::GuestRecord& guest,
+                        ledger::Start start, const HostChoice& choice);
 
 }  // namespace gangway::control

@@ -1,6 +1,5 @@
 #include "control/controllers/uncommitted_moves.h"
 
-#include "control/controllers/restart_gate.h"
 #include "control/drain/stall_clock.h"
 #include "control/requests/accepted_store.h"
 #include "ledger/rules/restarts.h"
@@ -61,33 +60,56 @@ bool UncommittedMoves::has_check_stalled(const std::string& guest, const std::st
          now() >= known.first_asked + 2 * kAskInterval;
 }
 
+bool UncommittedMoves::must_skip_check(const std::string& name, const proto::GuestRecord& guest) {
+  const MoveRecord& move = guest.uncommitted().move();
+  return move.source_check() == MoveRecord::NO_CHECK &&
+         (!cluster_.fencing.evidence(move.source(), guest.uncommitted().source_boot_id()).empty() ||
+          is_long_unreachable(move.source()) || has_check_stalled(name, move.source()));
+}
+
+// A destination that has rebooted says for itself what became of the domain.
+void UncommittedMoves::reconcile_domain(const std::string& name, const proto::GuestRecord& guest) {
+  if (ledger::is_on_probation(cluster_.ledger)) return;  // the right store may have a verdict
+  const MoveRecord& move = guest.uncommitted().move();
+  if (cluster_.fencing.is_known_off(guest.owner())) {
+    const std::string text = fmt::format(
+        "it went down with {} in its move, and is shut off on {}; start it there with `virsh "
+        "start`",
+        guest.owner(), move.source());
+    queue_.write(name, ledger::return_shut_off(guest, "that host is off", unix_ms()),
+                 Event{.kind = "returned", .subject = name, .drain = move.gang(), .text = text});
+  } else if (must_skip_check(name, guest)) {
+    queue_.write(name, ledger::end_source_check(guest, MoveRecord::SKIPPED, unix_ms()));
+  }
+}
+
 std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
   if (guest == nullptr || !guest->has_uncommitted()) return {};
   if (ledger::is_disputed(cluster_.ledger)) return kPollInterval;
+  if (guest->definition().has_libvirt()) {
+    reconcile_domain(name, *guest);
+    return kPollInterval;
+  }
   const MoveRecord& move = guest->uncommitted().move();
   const std::string source_loss =
-      fencing_.evidence(move.source(), guest->uncommitted().source_boot_id());
+      cluster_.fencing.evidence(move.source(), guest->uncommitted().source_boot_id());
   const std::string loss = guest->state() == proto::GuestRecord::STOPPED
                                ? ledger::cause_of_loss(*guest)
-                               : fencing_.evidence(*guest);
-  if (source_loss.empty() && cluster_.racks.unreachable(move.source()))
-    fencing_.probe(move.source());
+                               : cluster_.fencing.evidence(*guest);
 
   // An image that has all its replicas is as good as the paused instance, so that move still
-  // commits. A domain that was never reported to run has not moved.
-  const bool awaited = ledger::awaits_arrival(*guest);
-  const bool failed = !loss.empty() && (awaited || !ledger::is_saved(*guest));
-  const std::string reason =
-      loss + (awaited ? " before it was known to run there" : " before its image was saved");
+  // commits.
+  const bool failed = !loss.empty() && !ledger::is_saved(*guest);
+  const std::string reason = loss + " before its image was saved";
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
     queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
   } else if (failed && cluster_.racks.live(move.source())) {
     // If this move is an accepted backup's, a host which that lacks may run the guest by now.
     const bool is_from_backup =
         guest->restart().has_from_backup() ||
-        fencing_.power_of(guest->owner(), guest->boot_id()).has_from_backup();
-    if (!awaited_after_new_store(cluster_, fencing_, *guest).empty() ||
+        cluster_.fencing.power_of(guest->owner(), guest->boot_id()).has_from_backup();
+    if (!awaited_after_new_store(cluster_, *guest).empty() ||
         (is_from_backup && !why_former_hosts_are_awaited(cluster_.records).empty()))
       return kPollInterval;
     queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
@@ -98,9 +120,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                                            move.source(), reason)});
   } else if (!loss.empty() && !failed && guest->uncommitted().awaits_resume()) {
     queue_.write(name, ledger::end_wait_for_resume(*guest, unix_ms()));
-  } else if (move.source_check() == MoveRecord::NO_CHECK &&
-             (!source_loss.empty() || is_long_unreachable(move.source()) ||
-              has_check_stalled(name, move.source()))) {
+  } else if (must_skip_check(name, *guest)) {
     queue_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
   } else if (!guest->uncommitted().replicas().empty() &&
              (failed || cluster_.racks.unreachable(guest->owner()))) {

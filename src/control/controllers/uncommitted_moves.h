@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/controllers/fencing.h"
 #include "control/controllers/work_queue.h"
 
 namespace gangway::control {
@@ -10,12 +9,14 @@ namespace gangway::control {
 // only.
 class UncommittedMoves {
  public:
-  UncommittedMoves(ClusterView& cluster, Fencing& fencing) : cluster_(cluster), fencing_(fencing) {}
+  explicit UncommittedMoves(ClusterView& cluster) : cluster_(cluster) {}
 
   void step(const Changes& changes);
 
  private:
   std::optional<Duration> reconcile(const std::string& name);
+  void reconcile_domain(const std::string& name, const proto::GuestRecord& guest);
+  bool must_skip_check(const std::string& name, const proto::GuestRecord& guest);
   bool is_long_unreachable(const std::string& host) const;
   bool has_check_stalled(const std::string& guest, const std::string& source);
 
@@ -26,7 +27,6 @@ class UncommittedMoves {
   };
 
   ClusterView& cluster_;
-  Fencing& fencing_;
   std::map<std::string, Source> sources_;  // of the checks that have taken long
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
 };

@@ -17,7 +17,6 @@ constexpr Duration kLeaderTimeout = kHostTimeout + 20s;
 constexpr int kMaxFindingsOfHost = 4096;
 constexpr size_t kMaxTextBytes = 500;
 constexpr size_t kDryRunsAtOnce = 4;
-constexpr size_t kProbesAtOnce = 8;
 
 std::string bounded(const std::string& text) { return excerpt(text, kMaxTextBytes); }
 
@@ -30,8 +29,6 @@ class Checkup {
     check_control_hosts(co_await ClusterApi(coordinator_).status());
     TaskGroup checks;
     for (const auto& [rack, hosts] : records_.racks()) checks.start(examine_rack(rack));
-    for (const auto& [host, stored] : cluster_.ledger.hosts.all())
-      checks.start(check_power_probe(host));
     co_await checks.join();
     for (const std::string& place : places) checks.start(make_dry_run(place, limits));
     co_await checks.join();
@@ -93,6 +90,10 @@ class Checkup {
       add(problem("libvirt", "two hosts run it", "Stop one copy. `gangway vm list` says where."),
           "", guest);
     }
+    for (const std::string& guest : status.unsettled_guests()) {
+      add(problem("libvirt", "its move waits for you", "`gangway vm list` gives the command."), "",
+          guest);
+    }
     if (status.has_broken_promise()) {
       add(warning("pause", "every pause will read all memory, since one once missed a change",
                   "See BROKEN PROMISE in operations.md."),
@@ -151,18 +152,6 @@ class Checkup {
     for (const std::string& host : silent) add(silence_of(host), host);
   }
 
-  Task<> check_power_probe(std::string host) {
-    if (cluster_.settings.power_probe.empty() || !cluster_.racks.live(host)) co_return;
-    const Semaphore::Permit permit = co_await probes_.acquire();
-    const Power power = co_await ask_power_probe(cluster_.settings, host);
-    if (power == Power::kOn || !cluster_.racks.live(host)) co_return;
-    const std::string remedy = "Run it by hand. It must exit with 0 for on, and 2 only for off.";
-    add(power == Power::kOff
-            ? problem("power", "the power probe says that it is off, but it answers", remedy)
-            : warning("power", "the power probe cannot tell whether it is on", remedy),
-        host);
-  }
-
   proto::Finding silence_of(const std::string& host) const {
     if (records_.may_be_switched_off(host)) {
       return warning("host", "it does not answer, but it is cordoned and has no guest",
@@ -207,7 +196,6 @@ class Checkup {
   ClusterView& cluster_;
   const Records& records_ = cluster_.records;
   Semaphore dry_runs_{kDryRunsAtOnce};
-  Semaphore probes_{kProbesAtOnce};
   std::map<std::tuple<bool, std::string, std::string>, Merged> findings_;
   std::map<std::string, Names> hosts_by_uuid_;
   bool has_problem_ = false;
@@ -237,7 +225,7 @@ Task<api::Checkup> check_up(Coordinator& coordinator, api::CheckupRequest reques
     check_max_pause(request.max_pause_us());
     limits.set_max_pause_us(request.max_pause_us());
   }
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  co_await cluster.await_polled();
   Checkup checkup(coordinator, cluster);
   api::Checkup report =
       co_await checkup.run(places.empty() ? usual_places(cluster.records) : places, limits);

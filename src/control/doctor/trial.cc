@@ -14,7 +14,7 @@ namespace {
 using proto::TrialStep;
 
 constexpr Duration kStepTimeout = 2min;
-constexpr Duration kTakeUpTimeout = 1min;
+constexpr Duration kListTimeout = 1min;
 constexpr Duration kMoveTimeout = 3min;
 constexpr Duration kRemovalTimeout = 10s;
 constexpr Duration kMaxPause = 10s;  // a trial asks whether moves are right, and reports the pause
@@ -141,16 +141,16 @@ class Trial {
     give_way();
     co_await step(hosts_[0], TrialStep::START);
     co_await cluster_.term.until([&] { return rests_on(hosts_[0]) || is_overtaken(); },
-                                 kTakeUpTimeout);
+                                 kListTimeout);
     if (!rests_on(hosts_[0]))
-      throw Error(Error::kFailed, "{} has not taken the domain up; its log says why", hosts_[0]);
+      throw Error(Error::kFailed, "{} has not listed the domain; its log says why", hosts_[0]);
     report_.set_memory_bytes(guest()->definition().memory_bytes());
     co_await check_on(hosts_[0]);
     co_await move(hosts_[0], hosts_[1]);
     co_await move(hosts_[1], hosts_[0]);
   }
 
-  const proto::GuestRecord* guest() const { return cluster_.ledger.guests.find(name_); }
+  const proto::GuestRecord* guest() const { return cluster_.records.guest(name_); }
 
   bool rests_on(const std::string& host) const {
     return guest() != nullptr && guest()->state() == proto::GuestRecord::RUNNING &&
@@ -231,7 +231,7 @@ class Trial {
     for (const std::string& host : hosts_) hosts.start(remove_from(cluster_, host));
     co_await hosts.join();
     if (!co_await cluster_.term.until([&] { return guest() == nullptr; }, kRemovalTimeout))
-      throw Error(Error::kUnknown, "the ledger still has the domain");
+      throw Error(Error::kUnknown, "the domain is still listed");
   }
 
   Coordinator& coordinator_;
@@ -249,7 +249,7 @@ Task<api::Trial> run_trial(Coordinator& coordinator, api::TrialRequest request, 
   const auto reconciler = co_await coordinator.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   const Semaphore::Permit permit = co_await cluster.one_trial.acquire();
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  co_await cluster.await_polled();
   // A trial's cap would apply to that drain too.
   if (is_draining(cluster.records))
     throw Error(Error::kConflict, "a drain is open; run the trial when it has ended");
@@ -259,13 +259,10 @@ Task<api::Trial> run_trial(Coordinator& coordinator, api::TrialRequest request, 
 
 Task<> remove_stray_trials(ClusterView& cluster) {
   const Semaphore::Permit permit = co_await cluster.one_trial.acquire();
-  const auto& guests = cluster.ledger.guests.all();
   Names hosts;
-  for (auto guest = guests.lower_bound(ledger::kTrialPrefix);
-       guest != guests.end() && guest->first.starts_with(ledger::kTrialPrefix); ++guest) {
-    const proto::GuestRecord& record = guest->second.record;
-    if (ledger::is_trial(record.definition()) && cluster.racks.live(record.owner()))
-      hosts.insert(record.owner());
+  for (const proto::GuestRecord* guest : cluster.records.guests(ledger::kTrialPrefix)) {
+    if (ledger::is_trial(guest->definition()) && cluster.racks.live(guest->owner()))
+      hosts.insert(guest->owner());
   }
   for (const std::string& host : hosts) co_await remove_from(cluster, host);
 }

@@ -14,6 +14,7 @@ constexpr Duration kStatsWaitAfterAbort = 6s;
 // They take longer under a low cap or on a slow link, and would cross again in the next drain if
 // this one closed meanwhile. By this time their calls have timed out.
 constexpr Duration kLongestWindDown = 11min;
+constexpr Duration kSettleWait = 10s;  // a keeper restores autostart before it settles
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kHostsWait = 60s;
 constexpr Duration kHostsPollInterval = 100ms;
@@ -39,6 +40,7 @@ void Closer::step() {
   }
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
   if (now() < state_.last_decision + kLongestWindDown && !awaited_pages(state_).empty()) return;
+  if (now() < state_.last_decision + kSettleWait && !are_ends_settled()) return;
   state_.start_task("closing drain " + state_.id(),
                     state_.closing.run(50ms, [this] { return close(); }));
 }
@@ -53,23 +55,33 @@ bool Closer::has_all_stats() const {
   });
 }
 
+bool Closer::are_ends_settled() const {
+  const auto is_live = [&](const std::string& host) { return cluster_.racks.live(host); };
+  return std::ranges::all_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
+    return std::ranges::none_of(cluster_.ledger.moves.find(name)->domain().unsettled(), is_live);
+  });
+}
+
 bool Closer::is_empty() const {
   if (state_.record.has_trial()) return cluster_.records.guests_in(state_.record).empty();
   return std::ranges::all_of(cluster_.records.hosts_in(state_.record), [&](const auto& host) {
-    return cluster_.ledger.guests_of(host).empty();
+    return cluster_.records.guests_of(host).empty();
   });
 }
 
 // The sources end their paused instances only after the commits. And a domain that has only just
-// been started is about to be taken up, and then moved. Another drain's log is
-// on its way to a new mirror.
+// been started is about to be listed, and then moved. Another drain's log is on its way to a new
+// mirror.
 Task<SafetyEvidence> Closer::wait_for_hosts() {
   for (const Time deadline = now() + kHostsWait;; co_await sleep(kHostsPollInterval)) {
-    const SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
+    SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
+    co_await ask_about_spare_copies(cluster_, state_.record, evidence);
     const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
     state_.awaited_on_hosts = in_libvirt.empty()
                                   ? why_logs_are_needed(cluster_, state_.record, evidence.logs)
                                   : "libvirt: " + in_libvirt;
+    if (state_.awaited_on_hosts.empty() && why_not_emptied(cluster_.records, state_.record).empty())
+      state_.awaited_on_hosts = why_spare_copy_may_live(evidence);
     if (state_.awaited_on_hosts.empty() || now() >= deadline || !is_empty() ||
         state_.record.state() != proto::DrainRecord::RUNNING || cluster_.term.over()) {
       state_.awaited_on_hosts.clear();
@@ -81,7 +93,8 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
 Task<> Closer::close() {
   const api::Drain resends = co_await count_resends(state_);
   const SafetyEvidence evidence = co_await wait_for_hosts();
-  const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
+  std::string on_hosts = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
+  if (on_hosts.empty()) on_hosts = why_spare_copy_may_live(evidence);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
@@ -99,7 +112,8 @@ Task<> Closer::close() {
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
   const bool is_sure = cluster_.ledger.hosts.unreadable().empty() &&
                        std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
-                         return cluster_.ledger.unreadable_record_about(host).empty();
+                         return cluster_.ledger.unreadable_record_about(host).empty() &&
+                                (cluster_.inventory.knows(host) || evidence.off.contains(host));
                        });
   record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
                     : empty && is_sure ? proto::DrainRecord::DRAINED
@@ -108,12 +122,12 @@ Task<> Closer::close() {
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
-  const bool safe = why_not_safe(cluster_, record, evidence).empty();
+  const bool safe = on_hosts.empty() && why_not_safe(cluster_, record, evidence).empty();
   // What is stored leaves the store's members out, since one that is down may come back.
   summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty() &&
-                                 in_libvirt.empty());
-  if (empty) summary.set_not_safe_because(in_libvirt);
-  for (std::string& domain : cluster_.libvirt.inactive_domains(record)) {
+                                 on_hosts.empty());
+  if (empty) summary.set_not_safe_because(on_hosts);
+  for (std::string& domain : inactive_domains(cluster_, record)) {
     summary.add_inactive_domains(std::move(domain));
   }
   summary.set_seconds_left(0);

@@ -13,7 +13,8 @@ class Closer {
 
  private:
   bool has_all_stats() const;             // that may still be expected
-  bool is_empty() const;                  // by the ledger
+  bool are_ends_settled() const;          // those of its domains' moves that are live
+  bool is_empty() const;                  // by the ledger and the inventory
   Task<SafetyEvidence> wait_for_hosts();  // returns why it is not empty
   Task<> close();
 

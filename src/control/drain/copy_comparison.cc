@@ -20,7 +20,7 @@ struct Copy {
 std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan) {
   std::vector<Copy> copies;
   for (const Plan::Step& step : plan.steps) {
-    const proto::GuestRecord* guest = cluster.ledger.guests.find(step.move.guest());
+    const proto::GuestRecord* guest = cluster.records.guest(step.move.guest());
     if (guest == nullptr || step.move.destination().empty()) continue;
     for (const std::string& need : guest->definition().libvirt().needs()) {
       if (need.starts_with(kContent)) copies.push_back({step.move, need.substr(kContent.size())});

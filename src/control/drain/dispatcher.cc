@@ -43,9 +43,12 @@ Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
   const ledger::Ledger& ledger = cluster.ledger;
   const std::string name = ledger::move_name(order.id());
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    const auto* guest = ledger.guests.find(order.guest());
-    if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name) ||
-        ledger.moves.unreadable().contains(name) || ledger::is_uncommitted(*guest, order.id())) {
+    const proto::GuestRecord& guest = value_at(ledger.guests.all(), order.guest()).record;
+    const bool may_be_opened =
+        guest.has_definition() ||
+        (!order.uuid().empty() && !ledger.guests.unreadable().contains(order.guest()));
+    if (!may_be_opened || guest.move().id() == order.id() || ledger.moves.find(name) ||
+        ledger.moves.unreadable().contains(name) || ledger::is_uncommitted(guest, order.id())) {
       return {};
     }
     proto::MoveRecord tombstone;
@@ -227,6 +230,8 @@ bool Dispatcher::may_act_on_old_rules() const {
 bool Dispatcher::is_due(const LeavingGuest& entry) const {
   return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
          now() >= entry.retry.not_before && is_possible(entry, entry.destination) &&
+         !cluster_.has_yet_to_settle(entry.name, entry.source) &&
+         !cluster_.has_yet_to_settle(entry.name, entry.destination) &&
          cluster_.may_move_more(entry.definition.group()) &&
          (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
 }
@@ -293,8 +298,10 @@ proto::MoveOrder Dispatcher::make_order(const LeavingGuest& entry, const std::st
   order.set_max_pause_us(
       to_microseconds(cluster_.max_pause(entry.definition, state_.record.gang())));
   if (entry.stage == Stage::kMoving) order.set_replaces(entry.move);
-  const proto::GuestRecord& guest = value_at(cluster_.ledger.guests.all(), entry.name).record;
-  order.set_domain_digest(guest.definition().libvirt().digest());
+  if (const proto::GuestRecord* guest = cluster_.records.guest(entry.name)) {
+    order.set_uuid(guest->definition().libvirt().uuid());
+    order.set_domain_digest(guest->definition().libvirt().digest());
+  }
   ledger::sign_order(state_.record, order);
   return order;
 }

@@ -27,8 +27,8 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   // A host may come into the drain with its guests, as when its unreadable record is repaired.
   for (const auto& host : changes.hosts) {
     if (!cluster.records.covers(record, host)) continue;
-    for (const auto& guest : cluster.ledger.guests_of(host)) {
-      const bool is_own = cluster.ledger.guests.find(guest)->owner() == host;
+    for (const auto& guest : cluster.records.guests_of(host)) {
+      const bool is_own = cluster.records.guest(guest)->owner() == host;
       const auto known = guests.find(guest);
       if (is_own && (known == guests.end() || known->second.stage == Stage::kGone))
         note_guest(guest);
@@ -37,6 +37,7 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   for (const auto& name : changes.moves) {
     if (const auto* move = cluster.ledger.moves.find(name)) note_move(*move);
   }
+  knew_guests_ = cluster.is_polled();
   followed_.needs_plan |= !changes.hosts.empty() || changes.places || changes.drains;
   followed_.needs_survey |= !changes.hosts.empty();
   return std::exchange(followed_, {});
@@ -47,7 +48,7 @@ void DrainState::use_rack(const std::string& rack) {
 }
 
 void DrainState::note_guest(const std::string& name) {
-  const auto* guest = cluster.ledger.guests.find(name);
+  const auto* guest = cluster.records.guest(name);
   if (guest != nullptr && guest->image().off_rack().drain() == id()) {
     off_rack_pages[name] = guest->image().off_rack().pages();
   }
@@ -60,6 +61,7 @@ void DrainState::note_guest(const std::string& name) {
   LeavingGuest& entry = guests[name];
   if (known == guests.end()) {
     ++in_stage_[static_cast<int>(entry.stage)];
+    entry.is_latecomer = guest->definition().has_libvirt() && knew_guests_;
     ++sources[cluster.records.rack_of(guest->owner())].guests;
   }
   if (entry.source != guest->owner()) set_stage(entry, Stage::kGone);

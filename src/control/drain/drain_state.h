@@ -78,6 +78,7 @@ class DrainState {
 
   std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};
   Followed followed_;
+  bool knew_guests_ = false;  // by the last step, the hosts had listed their domains
 };
 
 }  // namespace gangway::control

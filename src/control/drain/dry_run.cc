@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/controllers/domain_troubles.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/copy_comparison.h"
 #include "control/drain/safety.h"
@@ -48,6 +49,29 @@ std::string why_replica_stays(const ClusterView& cluster, const proto::DrainReco
          "prune`";
 }
 
+// It goes by one answer of the host alone. Compared with anything later, that would blame a domain
+// which has left meanwhile.
+std::string why_plan_is_incomplete(const ClusterView& cluster, const std::string& host,
+                                   const SafetyEvidence& evidence) {
+  const Inventory& inventory = cluster.inventory;
+  if (!cluster.records.may_run_domains(host) || !cluster.racks.live(host)) return "";
+  if (!inventory.has_answered(host, evidence.asked)) return "its libvirt does not answer";
+  if (!inventory.error(host).empty())
+    return fmt::format("its libvirt does not answer ({})", inventory.error(host));
+  const Listing& listing = inventory.listing(host);
+  const bool is_managed = cluster.records.has_libvirt(host);
+  for (const auto& [uuid, domain] : listing.domains) {
+    if (!listing.has_process_of(uuid) || !cluster.records.moving_as(uuid).empty() ||
+        (is_managed && domain.is_described)) {
+      continue;
+    }
+    return fmt::format("it runs the domain {}, {}", domain.name,
+                       is_managed ? "which it has not described yet; its log may say why"
+                                  : "but has no libvirt_uri in its configuration");
+  }
+  return "";
+}
+
 // What would keep a drain from ending as safe if it were started now, apart from the guests that
 // its plan refuses. It names the first few such things.
 Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain,
@@ -64,10 +88,10 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
   for (const std::string& host : records.hosts_in(drain)) {
     for (const std::string& name : cluster.ledger.hosts.find(host)->unmanaged_guests())
       note(name, cluster.why_held_on_host(name, host));
-    note(host, cluster.libvirt.why_ledger_is_incomplete(host));
+    note(host, why_plan_is_incomplete(cluster, host, evidence));
     if (!cluster.racks.live(host)) note(host, why_silence_matters(cluster, host, evidence));
-    for (const std::string& name : cluster.ledger.guests_of(host)) {
-      const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    for (const std::string& name : cluster.records.guests_of(host)) {
+      const proto::GuestRecord& guest = *cluster.records.guest(name);
       needing.insert(name);
       if (guest.owner() == host) {
         groups.insert(guest.definition().group());
@@ -77,8 +101,11 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
       }
     }
   }
+  for (const Trouble& trouble : find_fenced(cluster)) {
+    if (records.covers(drain, trouble.host)) note(trouble.domain.name(), trouble.text);
+  }
   for (const std::string& name : records.uncommitted()) {
-    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *cluster.records.guest(name);
     const std::string& group = guest.definition().group();
     const bool is_awaited =
         needing.contains(name) || (groups.contains(group) && !cluster.may_move_more(group));
@@ -155,7 +182,7 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
       continue;
     }
     std::erase_if(request.waiting, [&](const PlanRequest::Waiting& waiting) {
-      return cluster.ledger.guests.find(waiting.guest) == nullptr;
+      return cluster.records.guest(waiting.guest) == nullptr;
     });
     plan = co_await make_plan(cluster, survey, request);
   }
@@ -166,24 +193,20 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
                         double deadline_seconds) {
   const Time began = now();
+  const SafetyEvidence evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
   Survey survey(cluster);
   TaskGroup questions;
   questions.start(survey.take(drain, cluster.records.guests_in(drain)));
   questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
-  SafetyEvidence evidence;
-  questions.start([&]() -> Task<> {
-    evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
-  });
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();
-  // At once, since it compares those answers with the ledger, and the plan may take long.
   Names obstacles = foresee_obstacles(cluster, drain, evidence);
 
   PlanRequest request{.drain = drain, .others = others};
   std::vector<api::PlannedMove> failed;
   for (const auto& name : cluster.records.guests_in(drain)) {
-    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *cluster.records.guest(name);
     if (guest.state() == proto::GuestRecord::FAILED) {
       failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));
     } else if (const std::string reason = why_it_stays_down(guest); !reason.empty()) {

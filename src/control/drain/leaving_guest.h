@@ -25,6 +25,7 @@ struct LeavingGuest {
   Stage stage = Stage::kGone;
   std::string source;
   proto::GuestDefinition definition;  // only what placement needs
+  bool is_latecomer = false;          // a domain that others have started during the drain
 
   // From the latest plan.
   std::string destination;  // empty if it has none

@@ -120,6 +120,7 @@ class Planner {
     const int first = problem_.hosts.size();
     for (const auto& host : hosts) {
       if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
+      if (!cluster_.inventory.knows(host)) continue;  // it may be full
       const Candidate& room = candidates_[host];
       hosts_.add(host);
       problem_.hosts.push_back(
@@ -150,7 +151,7 @@ class Planner {
   }
 
   void add_underway(const PlanRequest::Underway& move) {
-    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(move.guest);
+    const proto::GuestRecord& guest = *cluster_.records.guest(move.guest);
     const int from = racks_.find(cluster_.records.rack_of(guest.owner()));
     const int to = racks_.find(cluster_.records.rack_of(move.destination));
     if (from == kNowhere || to == kNowhere) return;
@@ -161,7 +162,7 @@ class Planner {
   }
 
   bool refuse_unreadable(const std::string& name) {
-    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *cluster_.records.guest(name);
     const std::string& group = guest.definition().group();
     const bool lacks_host = cluster_.records.rack_of(guest.owner()).empty();
     const std::string key =
@@ -174,7 +175,7 @@ class Planner {
   }
 
   bool refuse_for_pause(const std::string& name) {
-    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *cluster_.records.guest(name);
     const std::string reason =
         survey_.why_pause_cannot_fit(name, cluster_.max_pause(guest.definition(), drain_.gang()));
     if (reason.empty()) return false;
@@ -183,7 +184,7 @@ class Planner {
   }
 
   bool refuse_domain(const std::string& name) {
-    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const proto::GuestRecord& guest = *cluster_.records.guest(name);
     const auto obstacle = cluster_.libvirt.why_none_can_run(guest.definition(), permitted_);
     if (obstacle.reason.empty()) return false;
     unfit_.push_back(
@@ -192,7 +193,7 @@ class Planner {
   }
 
   void add_mover(const PlanRequest::Waiting& waiting) {
-    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(waiting.guest);
+    const proto::GuestRecord& guest = *cluster_.records.guest(waiting.guest);
     const proto::GuestDefinition& definition = guest.definition();
     Problem::Mover mover{.source_rack = racks_.find(cluster_.records.rack_of(guest.owner())),
                          .source_host = sources_.add(guest.owner()),

@@ -59,6 +59,10 @@ std::string awaited_by(const DrainState& state, const LeavingGuest& entry) {
     reason = key.empty() ? fmt::format("its group, {}, allows no more moves at once", group)
                          : fmt::format("the store's record {} is unreadable", key);
   }
+  for (const std::string& end : {entry.source, entry.destination}) {
+    if (reason.empty() && state.cluster.has_yet_to_settle(entry.name, end))
+      reason = end + " is still tidying up after its last move; its log may say why";
+  }
   return reason.empty() ? "the next move" : fmt::format("{}: {}", entry.name, reason);
 }
 
@@ -83,7 +87,7 @@ size_t count_returns(const DrainState& state) {
     const proto::MoveRecord& move = *state.cluster.ledger.moves.find(name);
     if (move.outcome() != proto::MoveRecord::COMMITTED) continue;
     const bool is_first = moved.insert(move.guest()).second;
-    const proto::GuestRecord* guest = state.cluster.ledger.guests.find(move.guest());
+    const proto::GuestRecord* guest = state.cluster.records.guest(move.guest());
     returns += !is_first || (guest != nullptr && state.cluster.records.evicts(
                                                      state.record, move.guest(), guest->owner()));
   }
@@ -193,6 +197,10 @@ std::string blocked_on(const DrainState& state) {
   }
   if (state.record.state() == proto::DrainRecord::CANCELLING || has_stalled(state)) return "";
   if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
+  for (const auto& host : state.cluster.records.hosts_in(state.record)) {
+    if (!state.cluster.inventory.knows(host) && !state.cluster.racks.unreachable(host))
+      return host + " to list its domains";
+  }
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
     if (entry.refusal().empty()) return awaited_by(state, entry);
@@ -201,9 +209,6 @@ std::string blocked_on(const DrainState& state) {
   if (refusing) return state.count(Stage::kWaiting) > 0 && state.is_planning() ? "a plan" : "";
   for (const auto& host : state.cluster.records.hosts_in(state.record)) {
     if (const auto& guests = state.cluster.ledger.guests_of(host); !guests.empty()) {
-      const proto::GuestRecord& guest = *state.cluster.ledger.guests.find(*guests.begin());
-      if (guest.state() == proto::GuestRecord::BOOTING && guest.restart().home() == host)
-        return fmt::format("{} to start on {}", *guests.begin(), guest.owner());
       return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
     }
     if (state.cluster.may_receive_guest(host)) return "guests that were bound for " + host;

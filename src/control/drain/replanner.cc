@@ -20,7 +20,7 @@ void Replanner::step(DrainState::Followed followed) {
     next_asking_ = now();
   }
   if (followed.needs_survey) next_survey_ = now();
-  if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.racks.all_polled()) {
+  if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.is_polled()) {
     consider_surveying();
     consider_asking_libvirt();
     consider_planning();
@@ -134,7 +134,7 @@ PlanRequest Replanner::plan_request() const {
   PlanRequest request{.drain = state_.record, .others = others_()};
   for (const auto& [name, entry] : state_.guests) {
     // The ledger may be a step ahead of this drain.
-    if (entry.stage == Stage::kGone || cluster_.ledger.guests.find(name) == nullptr) continue;
+    if (entry.stage == Stage::kGone || cluster_.records.guest(name) == nullptr) continue;
     if (entry.stage == Stage::kOrdered || entry.stage == Stage::kMoving) {
       request.underway.push_back({name, entry.destination, entry.bytes_left()});
     } else if (entry.stage == Stage::kWaiting && !entry.retry.given_up()) {

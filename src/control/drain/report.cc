@@ -106,7 +106,9 @@ void add_moves(const Records& records, api::Drain& progress) {
     totals.set_committed(totals.committed() + 1);
     totals.set_read_in_full(totals.read_in_full() +
                             (pause.source().read_all() || pause.destination().read_all()));
-    if (const auto* guest = records.ledger.guests.find(move.guest())) {
+    if (move.has_domain()) {
+      memory += move.domain().definition().memory_bytes();
+    } else if (const auto* guest = records.ledger.guests.find(move.guest())) {
       memory += guest->definition().memory_bytes();
     }
   }
@@ -164,8 +166,8 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
   add_pauses(cluster.records, progress);
-  const auto inactive = cluster.libvirt.inactive_domains(
-      drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
+  const auto inactive = inactive_domains(
+      cluster, drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
   progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());
   std::string reason = why_not_safe(cluster, drain, evidence);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.

@@ -1,22 +1,106 @@
 #include "control/drain/safety.h"
 
+#include "control/controllers/domain_troubles.h"
 #include "control/requests/accepted_store.h"
+#include "control/roll_call.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
+namespace {
+
+constexpr size_t kMaxInactive = 500;  // they go into a drain's record
+
+std::string why_in_use(const ClusterView& cluster, const std::string& host) {
+  if (const std::string& error = cluster.inventory.error(host); !error.empty())
+    return fmt::format("libvirt on {} does not answer ({})", host, error);
+  const Listing& listing = cluster.inventory.listing(host);
+  for (const auto& [uuid, domain] : listing.domains) {
+    if (listing.has_process_of(uuid))
+      return fmt::format("libvirt on {} runs the domain {}", host, domain.name);
+  }
+  const auto unsettled = cluster.records.unsettled_on(host);
+  const std::string& guest = unsettled.empty() ? listing.tidying_up : unsettled[0]->guest();
+  return guest.empty() ? "" : fmt::format("{} is still tidying up after {}", host, guest);
+}
+
+// The drain's hosts that an emulated guest has left since a drain last found them safe.
+Names unconfirmed_sources(const Records& records, const proto::DrainRecord& drain) {
+  const ledger::Ledger& ledger = records.ledger;
+  std::map<std::string, etcd::Revision> safe_at;
+  for (const auto& [id, stored] : ledger.drains.all()) {
+    api::Drain summary;
+    if (!summary.ParseFromString(stored.record.summary()) || !summary.safe_to_switch_off())
+      continue;
+    for (const std::string& host : records.hosts_in(stored.record))
+      safe_at[host] = std::max(safe_at[host], stored.revision);
+  }
+  Names sources;
+  for (const auto& [id, stored] : ledger.drains.all()) {
+    for (const std::string& name : records.moves_of(id)) {
+      const proto::MoveRecord& move = *ledger.moves.find(name);
+      if (!move.has_domain() && move.handed_over_unix_ms() != 0 &&
+          records.covers(drain, move.source()) && stored.revision > safe_at[move.source()]) {
+        sources.insert(move.source());
+      }
+    }
+  }
+  return sources;
+}
+
+}  // namespace
 
 Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
+  co_await cluster.inventory.await_loaded();
   SafetyEvidence evidence{.asked = now()};
-  co_await cluster.libvirt.list_domains(hosts, evidence.asked);
-  const auto probe = [&](std::string host) -> Task<> {
-    if (co_await cluster.is_off_now(host)) evidence.off.insert(host);
-  };
-  TaskGroup probes;
-  for (const std::string& host : cluster.libvirt.silent(hosts, evidence.asked)) {
-    probes.start(probe(host));
+  TaskGroup questions;
+  questions.start(cluster.inventory.look_at(hosts));
+  for (const std::string& host : hosts) {
+    if (!cluster.records.may_run_domains(host) || !cluster.fencing.is_known_off(host)) continue;
+    questions.start([&]() -> Task<> {
+      const bool is_off = co_await cluster.fencing.is_off_now(host);
+      (is_off ? evidence.off : evidence.answering).insert(host);
+    });
   }
-  co_await probes.join();
+  co_await questions.join();
   co_return evidence;
+}
+
+Task<> ask_about_spare_copies(ClusterView& cluster, proto::DrainRecord drain,
+                              SafetyEvidence& evidence) {
+  Names sources = unconfirmed_sources(cluster.records, drain);
+  const RollCall roll = co_await call_roll(cluster, sources);
+  std::erase_if(sources, [&](const std::string& host) {
+    const auto answer = roll.running.find(host);
+    return answer != roll.running.end() ? answer->second.empty()
+                                        : cluster.fencing.is_known_off(host);
+  });
+  evidence.with_spare_copies = std::move(sources);
+}
+
+std::string why_spare_copy_may_live(const SafetyEvidence& evidence) {
+  if (evidence.with_spare_copies.empty()) return "";
+  return fmt::format(
+      "{0} has not said that it has ended its paused copies; if that host has lost power, run "
+      "`gangway host confirm-off {0}`",
+      *evidence.with_spare_copies.begin());
+}
+
+std::vector<std::string> inactive_domains(const ClusterView& cluster,
+                                          const proto::DrainRecord& drain,
+                                          std::vector<std::string> earlier) {
+  for (const std::string& host : cluster.records.hosts_in(drain)) {
+    const Listing& listing = cluster.inventory.listing(host);
+    if (listing.digest == 0) continue;
+    std::erase_if(earlier, [&](const std::string& each) { return each.ends_with(" on " + host); });
+    Names names;
+    for (const auto& [uuid, domain] : listing.domains) {
+      if (!listing.has_process_of(uuid)) names.insert(domain.name);
+    }
+    for (const std::string& name : names) {
+      if (earlier.size() < kMaxInactive) earlier.push_back(fmt::format("{} on {}", name, host));
+    }
+  }
+  return earlier;
 }
 
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
@@ -38,8 +122,16 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
 
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
                                 const SafetyEvidence& evidence) {
-  if (evidence.off.contains(host) || cluster.libvirt.silent({host}, evidence.asked).empty())
+  if (evidence.off.contains(host) || !cluster.records.may_run_domains(host) ||
+      cluster.inventory.has_answered(host, evidence.asked)) {
     return "";
+  }
+  if (cluster.fencing.is_known_off(host) && evidence.answering.contains(host)) {
+    return fmt::format(
+        "{} was confirmed off, but its address answers, so libvirt may run domains there; start "
+        "its daemon",
+        host);
+  }
   return fmt::format(
       "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
       "host confirm-off {0}`",
@@ -51,7 +143,15 @@ std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::Dr
   for (const std::string& host : cluster.records.hosts_in(drain)) {
     if (std::string why = why_silence_matters(cluster, host, evidence); !why.empty()) return why;
   }
-  return cluster.libvirt.why_in_use(drain);
+  for (const Trouble& trouble : find_fenced(cluster)) {
+    if (cluster.records.covers(drain, trouble.host))
+      return fmt::format("{}: {}", trouble.domain.name(), trouble.text);
+  }
+  for (const std::string& host : cluster.records.hosts_in(drain)) {
+    if (evidence.off.contains(host)) continue;
+    if (std::string why = why_in_use(cluster, host); !why.empty()) return why;
+  }
+  return "";
 }
 
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain) {

@@ -9,8 +9,10 @@ namespace gangway::control {
 // has a libvirt or a control host is not safe.
 struct SafetyEvidence {
   Time asked = Time::max();
-  Names off;  // hosts that gave no list, and have been found to be off
+  Names off;        // hosts that gave no list, and are known to be off
+  Names answering;  // hosts that were confirmed off, but whose addresses answer
   OpenLogs logs;
+  Names with_spare_copies;  // or that may have some: see ask_about_spare_copies()
 };
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
 Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts);  // only that part of it
@@ -31,5 +33,18 @@ std::string why_silence_matters(const ClusterView& cluster, const std::string& h
 
 // The part of that which is about guests and their images.
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain);
+
+// An emulated guest's move commits without a source that is cut off, and the ledger then forgets
+// its paused copy. So a drain that is about to end asks those sources. It is never safe afterwards
+// if one had such a copy, or was silent.
+Task<> ask_about_spare_copies(ClusterView& cluster, proto::DrainRecord drain,
+                              SafetyEvidence& evidence);
+std::string why_spare_copy_may_live(const SafetyEvidence& evidence);
+
+// The domains that are shut off on a drain's hosts, as in api::Drain. What `earlier` has of a host
+// stays, unless that host has given its list.
+std::vector<std::string> inactive_domains(const ClusterView& cluster,
+                                          const proto::DrainRecord& drain,
+                                          std::vector<std::string> earlier = {});
 
 }  // namespace gangway::control

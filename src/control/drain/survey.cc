@@ -33,7 +33,7 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   Names sources;
   uint64_t pages = 0;
   for (const auto& name : guests) {
-    const auto* guest = cluster_.ledger.guests.find(name);
+    const auto* guest = cluster_.records.guest(name);
     if (guest == nullptr) continue;
     sources.insert(cluster_.records.rack_of(guest->owner()));
     pages += guest->definition().memory_bytes() / kPageSize;
@@ -82,7 +82,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
                                                        uint32_t one_in) {
   std::map<std::string, proto::Survey> requests;
   for (const auto& name : guests) {
-    if (const auto* guest = cluster_.ledger.guests.find(name)) {
+    if (const auto* guest = cluster_.records.guest(name)) {
       requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
     }
   }

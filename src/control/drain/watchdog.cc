@@ -71,15 +71,15 @@ StallClock::Moves Watchdog::moves_among(const Guests& guests) const {
 std::pair<size_t, size_t> Watchdog::count_things_left() const {
   const Names hosts = cluster_.records.hosts_in(state_.record);
   const auto counts = [&](const std::string& name) {
-    const proto::GuestRecord* guest = cluster_.ledger.guests.find(name);
-    return guest != nullptr && (guest->began_unix_ms() <= state_.record.started_unix_ms() ||
-                                !hosts.contains(guest->owner()));
+    const proto::GuestRecord* guest = cluster_.records.guest(name);
+    return guest != nullptr &&
+           (!value_at(state_.guests, name).is_latecomer || !hosts.contains(guest->owner()));
   };
   size_t leaving = 0, records = 0;
   for (const auto& [name, entry] : state_.guests)
     leaving += entry.stage != Stage::kGone && counts(name);
   for (const auto& host : hosts)
-    records += std::ranges::count_if(cluster_.ledger.guests_of(host), counts);
+    records += std::ranges::count_if(cluster_.records.guests_of(host), counts);
   return {leaving, records};
 }
 

@@ -66,23 +66,73 @@ bool has_unknown_host_come(const ledger::Ledger& ledger) {
   });
 }
 
+std::string or_insist(const std::string& awaited, const proto::GuestRecord& guest) {
+  return fmt::format("{}; if you are sure that no host runs it or will, run `gangway vm reboot {}`",
+                     awaited, guest.definition().name());
+}
+
 }  // namespace
 
-Task<> mark_stale_starts(ClusterView& cluster, std::string host) {
+Task<> drop_moves_of_domains(ClusterView& cluster, std::string actor) {
   const auto& guests = cluster.ledger.guests;
-  for (const std::string& name : Names(cluster.ledger.guests_of(host))) {
-    co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-      const proto::GuestRecord* guest = guests.find(name);
-      if (guest == nullptr || guest->owner() != host || !guest->definition().has_libvirt() ||
-          guest->state() != proto::GuestRecord::BOOTING) {
-        return {};
+  Names names = cluster.records.moving();
+  names.merge(Names(cluster.records.uncommitted()));
+  for (const std::string& name : names) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) {
+      const auto& [guest, revision] = value_at(guests.all(), name);
+      // A host that returns late is accepted too, and by then this store has moves of its own.
+      const proto::StoreMark* accepted = cluster.ledger.former.find(ledger::kAcceptedAt);
+      if (guest.definition().has_libvirt() &&
+          (accepted == nullptr || revision <= accepted->revision())) {
+        guests.erase(transaction, name, revision);
       }
-      ledger::Effect marked{.guest = *guest};
-      marked.guest->mutable_restart()->set_stale_instance(guest->instance());
-      cluster.records.stage(transaction, name, guests.revision(name), marked);
-      return {};
+      return Event{actor, "accept-store", name, "", "the outcome of its move is not known"};
     });
   }
+}
+
+std::string awaited_after_new_store(const ClusterView& cluster, const proto::GuestRecord& guest,
+                                    bool is_insisted) {
+  const std::string& name = guest.definition().name();
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    const auto& unmanaged = stored.record.unmanaged_guests();
+    const bool is_named = has(unmanaged, name);
+    const bool may_be_left_out = unmanaged.size() >= ledger::kMaxUnmanagedNames && !is_insisted;
+    if (!(is_named || may_be_left_out) || cluster.fencing.is_known_off(host)) continue;
+    // That was the guest's own host under another name, in the boot with which it was lost.
+    if (host != guest.owner() && stored.record.boot_id() == guest.boot_id() &&
+        cluster.racks.unreachable(host) && !cluster.fencing.evidence(guest).empty()) {
+      continue;
+    }
+    const std::string awaited =
+        fmt::format("{} to end {}; see `gangway status`{}", host,
+                    is_named ? "its own copy" : "its unmanaged guests",
+                    cluster.racks.live(host) ? "" : ", or forget that host if it no longer exists");
+    return is_named ? awaited : or_insist(awaited, guest);
+  }
+  for (const auto& [host, dispute] : cluster.ledger.disputes.all()) {
+    if (is_insisted || !(dispute.record.accepted() || dispute.record.was_silent()) ||
+        cluster.fencing.is_known_off(host))
+      continue;
+    return or_insist(host + " to tell the accepted store what it runs", guest);
+  }
+  // Such a record may say either of those things.
+  const auto& unreadable = cluster.ledger.disputes.unreadable();
+  if (!unreadable.empty() && !is_insisted) {
+    const std::string key = cluster.ledger.disputes.key(unreadable.begin()->first);
+    return or_insist(fmt::format("the store's unreadable record {} to be repaired", key), guest);
+  }
+  return "";
+}
+
+// A backup knows nothing of the hosts that were added after it, and the guest may have gone there.
+std::string awaited_of_unknown_hosts(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  const uint64_t later = guest.restart().from_backup().hosts();
+  if (later == 0 || later == cluster.ledger.hosts_digest()) return "";
+  return or_insist(
+      "the accepted store to have the same hosts as the one that was lost; one that was added "
+      "after the backup may be silent",
+      guest);
 }
 
 Task<uint64_t> await_former_hosts(ClusterView& cluster) {

@@ -5,9 +5,18 @@
 
 namespace gangway::control {
 
-// Marks the domains that the store tells `host` to start, before that host follows the store. The
-// host reports each as failed unless it runs it. So each passes the RestartGate again.
-Task<> mark_stale_starts(ClusterView& cluster, std::string host);
+// Drops the records of domains' open and uncommitted moves, and writes no outcome: the lost store
+// may have decided them either way. An end that still has its move file stays fenced.
+Task<> drop_moves_of_domains(ClusterView& cluster, std::string actor);
+
+// After `store accept`, the hosts say which of their emulated guests the store has no true record
+// of. This returns what such a guest waits for, or "". Nothing may raise its epoch meanwhile: the
+// host that runs it would take the record for a newer one, and end the guest. `is_insisted`: an
+// administrator vouches for the hosts that are silent or unknown.
+std::string awaited_after_new_store(const ClusterView& cluster, const proto::GuestRecord& guest,
+                                    bool is_insisted = false);
+// Likewise for the hosts that were added after the backup, to which the guest may have gone.
+std::string awaited_of_unknown_hosts(const ClusterView& cluster, const proto::GuestRecord& guest);
 
 // Notes which hosts the lost store had, and returns their digest, or 0 if no mark has one. It goes
 // by the latest mark of all acceptances, of any loss, which stays in kLatestMark. A host that

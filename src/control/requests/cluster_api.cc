@@ -142,14 +142,18 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   ledger_.hosts.require_readable(host);
   if (record == nullptr) throw Error(Error::kNotFound, "there is no host {}", host);
   const std::string boot_id = record->boot_id();
-  // The host's leader may be about to notice that it is gone.
-  if (!co_await cluster.term.until(
-          [&] { return cluster.racks.unreachable(host); },
-          RackLinks::kTimeout + reconciler->cluster.network.failure_timeout())) {
+  // The host's leader may be about to notice that it is gone. And fencing often switches a host on
+  // again at once: its new boot then proves just as much.
+  const auto has_ended = [&] {
+    return cluster.racks.unreachable(host) || !cluster.fencing.evidence(host, boot_id).empty();
+  };
+  if (!co_await cluster.term.until(has_ended,
+                                   RackLinks::kTimeout + 2 * cluster.network.failure_timeout())) {
     throw Error(Error::kConflict, "{} is not off: its rack's leader still hears from it", host);
   }
-  co_await reconciler->fencing.confirm_off(host, boot_id, actor);
-  co_await cluster.term.until([&] { return records_.load(host).guests == 0; }, kRecoveryWait);
+  co_await cluster.fencing.confirm_off(host, boot_id, actor);
+  co_await cluster.term.until(
+      [&] { return records_.load(host).guests == 0 || cluster.racks.live(host); }, kRecoveryWait);
 }
 
 Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
@@ -194,14 +198,17 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
     if (dispute.record.has_mark()) reply.add_hosts(host);
   }
   const uint64_t later_hosts = co_await await_former_hosts(reconciler->cluster);
-  if (!reply.hosts().empty()) co_await note_backup_in_lost_guests(reconciler->cluster, later_hosts);
+  if (!reply.hosts().empty()) {
+    co_await note_backup_in_lost_guests(reconciler->cluster, later_hosts);
+    co_await drop_moves_of_domains(reconciler->cluster, actor);
+  }
   // These may have disputed it too, and may run guests that it has elsewhere.
   std::vector<std::string> silent;
   for (const auto& [host, stored] : ledger_.hosts.all()) {
     if (!reply.hosts().empty() && !reconciler->cluster.racks.live(host)) silent.push_back(host);
   }
   for (const std::string& host : silent) {
-    co_await reconciler->fencing.note_backup(host, later_hosts);
+    co_await reconciler->cluster.fencing.note_backup(host, later_hosts);
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           if (ledger_.disputes.revision(host) != 0) return {};
@@ -217,7 +224,6 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
     co_await stop_awaiting_former_hosts(reconciler->cluster, event);
   }
   for (const std::string& host : reply.hosts()) {
-    co_await mark_stale_starts(reconciler->cluster, host);
     co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
       auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
       if (revision != 0 && !dispute.accepted()) {
@@ -302,6 +308,7 @@ Task<api::Status> ClusterApi::status() {
     member.set_last_error(health.last_error);
   }
   co_await term.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
+  co_await reconciler->cluster.inventory.await_loaded();
   status.set_unconfirmed(!*confirmed);
   status.set_coordinator(reconciler->cluster.network.identity().name);
   status.set_term(term.number());
@@ -321,11 +328,12 @@ Task<api::Status> ClusterApi::status() {
   for (const std::string& text : coordinator_.differing_settings())
     status.add_differing_settings(text);
   for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
-  for (const auto& [state, guests] : count_states(*reconciler))
+  for (const auto& [state, guests] : count_states(reconciler->cluster))
     (*status.mutable_guests())[state] = guests;
-  Names doubled = records_.doubled();
-  for (const auto& [guest, trouble] : reconciler->twins.troubles()) doubled.insert(guest);
-  status.mutable_doubled_guests()->Add(doubled.begin(), doubled.end());
+  for (const auto& [guest, hosts] : reconciler->cluster.inventory.doubled())
+    status.add_doubled_guests(guest);
+  for (const auto& [guest, trouble] : find_troubles(reconciler->cluster))
+    status.add_unsettled_guests(guest);
   *status.mutable_images() = reconciler->images.health();
   status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());
   co_return status;

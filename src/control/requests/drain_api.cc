@@ -212,7 +212,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  co_await cluster.await_polled();
   const Time asked = now();
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);

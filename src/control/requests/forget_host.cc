@@ -1,21 +1,12 @@
 #include "control/requests/forget_host.h"
 
 #include "base/names.h"
-#include "ledger/rules/domains.h"
+#include "control/controllers/domain_troubles.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
-
-// The store may have the only definition of a domain whose host is dead.
-bool awaits_restart(const ClusterView& cluster, const proto::GuestRecord& guest) {
-  if (!guest.definition().has_libvirt() || guest.state() == proto::GuestRecord::DELETING)
-    return false;
-  const proto::PowerRecord& power = value_at(cluster.ledger.power.all(), guest.owner()).record;
-  const bool is_lost = power.boot_id() == guest.boot_id() && !power.evidence().empty();
-  return is_lost || ledger::is_down(guest);
-}
 
 void check_may_forget(const ClusterView& cluster, const std::string& host) {
   if (!cluster.racks.unreachable(host)) {
@@ -29,18 +20,15 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
   if (const std::string key = cluster.ledger.unreadable_record_about(host); !key.empty())
     throw Error(Error::kConflict, "the store's record {} is unreadable, and may need {}", key,
                 host);
+  for (const Trouble& trouble : find_stranded(cluster)) {
+    if (trouble.host == host)
+      throw Error(Error::kConflict, "{} needs {}: {}", trouble.domain.name(), host, trouble.text);
+  }
   for (const std::string& name : cluster.ledger.guests_of(host)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
-    if (awaits_restart(cluster, guest)) {
-      throw Error(Error::kConflict,
-                  "{0} has not been started again, and its definition would be forgotten too; see "
-                  "`gangway vm list`, or run `gangway vm delete {0}`",
-                  name);
-    }
-    // A domain that ran there may have been lost, unless a manager sees to that.
-    const bool is_leaving = !guest.definition().libvirt().manager().empty() ||
-                            guest.state() == proto::GuestRecord::DELETING;
-    if (guest.owner() == host && is_leaving && !guest.has_uncommitted()) continue;
+    if (guest.owner() == host && guest.state() == proto::GuestRecord::DELETING &&
+        !guest.has_uncommitted())
+      continue;
     throw Error(Error::kConflict,
                 "{0} needs {1}; run `gangway host confirm-off {1}` if that is off, and let the "
                 "guest and its image be moved, or delete it",
@@ -80,11 +68,8 @@ Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
       for (const std::string& name : cluster.ledger.guests_of(host)) {
         if (names.size() == kGuestsPerTransaction) break;
         const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
-        cluster.records.stage(
-            transaction, name, cluster.ledger.guests.revision(name),
-            guest.definition().has_libvirt()
-                ? ledger::give_up_domain(guest, host + " was forgotten", unix_ms())
-                : ledger::finish_delete(guest));
+        cluster.records.stage(transaction, name, cluster.ledger.guests.revision(name),
+                              ledger::finish_delete(guest));
         names.push_back(name);
       }
       if (!names.empty()) return Event{actor, "forget", host, "", "its guests " + listed(names)};

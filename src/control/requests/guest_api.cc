@@ -5,7 +5,6 @@
 #include <cmath>
 #include <ranges>
 
-#include "base/json.h"
 #include "base/names.h"
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
@@ -15,7 +14,6 @@
 #include "ledger/rules/domains.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
-#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {
@@ -24,7 +22,6 @@ using State = proto::GuestRecord;
 
 constexpr Duration kGuestTimeout = 60s;
 constexpr Duration kJoinWait = 10s;
-constexpr Duration kLabelWait = 30s;
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 constexpr size_t kMaxDefinitionBytes = 16 * kKiB;
 constexpr uint64_t kMaxPages = std::numeric_limits<PageNumber>::max();
@@ -124,38 +121,16 @@ Task<> change_each(
   }
 }
 
-const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::string& name) {
-  if (const auto* guest = ledger.guests.find(name)) return *guest;
-  ledger.guests.require_readable(name);
-  throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
-}
-
-proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::LabelVm& request) {
-  const proto::GuestDefinition& old = guest.definition();
-  if (!old.has_libvirt()) throw Error(Error::kInvalid, "{} is not a libvirt domain", old.name());
-  if (guest.state() != State::RUNNING || guest.has_move() || guest.has_uncommitted()) {
-    throw Error(Error::kConflict, "{} is moving or is not running; try again later", old.name());
+// Gangway is a domain's manager only while that moves.
+void refuse_domains(const ClusterView& cluster, const Names& names, std::string_view advice) {
+  const std::map<std::string, Trouble> troubles = find_troubles(cluster);
+  for (const std::string& name : names) {
+    const proto::GuestRecord* guest = cluster.records.guest(name);
+    if (guest == nullptr && troubles.contains(name))
+      throw Error(Error::kConflict, "{} is libvirt's, and {}", name, troubles.at(name).text);
+    if (guest != nullptr && guest->definition().has_libvirt())
+      throw Error(Error::kConflict, "{} is libvirt's. {} on {}", name, advice, guest->owner());
   }
-  if (!request.tenant().empty()) check_name("a tenant", request.tenant());
-  if (!request.group().empty()) check_name("a group", request.group());
-  if ((request.has_isolated() ? request.isolated() : old.isolated()) &&
-      (request.has_tenant() ? request.tenant() : old.tenant()).empty()) {
-    throw Error(Error::kInvalid, "{} would be isolated, so it must name its tenant", old.name());
-  }
-  proto::LabelDomain labels;
-  labels.set_guest(old.name());
-  if (request.has_tenant()) labels.set_tenant(request.tenant());
-  if (request.has_isolated()) labels.set_isolated(request.isolated());
-  if (request.has_group()) labels.set_group(request.group());
-  return labels;
-}
-
-bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& labels) {
-  if (guest == nullptr) return false;
-  const proto::GuestDefinition& has = guest->definition();
-  return (!labels.has_tenant() || has.tenant() == labels.tenant()) &&
-         (!labels.has_isolated() || has.isolated() == labels.isolated()) &&
-         (!labels.has_group() || has.group() == labels.group());
 }
 
 constexpr Duration kRepeatedWithin = 10min;  // no client repeats a request for longer
@@ -177,71 +152,10 @@ bool was_just_rebooted(const Records& records, const std::string& guest, const s
   return false;
 }
 
-ledger::Effect deletion_of(const ClusterView& cluster, const proto::GuestRecord& guest) {
-  // This leaves the domain as it is. If its host returns and runs it, it is listed again.
-  if (guest.definition().has_libvirt() && cluster.racks.unreachable(guest.owner()) &&
-      (guest.state() == State::RUNNING || guest.state() == State::FOUND) && !guest.has_move() &&
-      !guest.has_uncommitted()) {
-    return ledger::with_note_of_deletion(ledger::give_up_domain(guest, "it was deleted", unix_ms()),
-                                         guest);
-  }
-  if (guest.definition().has_libvirt() && !ledger::is_down(guest) &&
-      guest.state() != State::DELETING && guest.restart().failure().empty()) {
-    throw Error(Error::kConflict,
-                "{} is libvirt's. Stop it with virsh on {}, and it will leave the list",
-                guest.definition().name(), guest.owner());
-  }
-  return ledger::with_note_of_deletion(ledger::begin_delete(guest, unix_ms()), guest);
-}
-
-constexpr Duration kUsualArrival = 3s;  // from a domain's handover until it is reported to run
-
 // An administrator is told that a guest runs only when it really does, and not when it is merely
 // allowed to.
 State::State seen_state(const proto::GuestRecord& guest) {
   return guest.state() == State::RUNNING ? guest.starting() : guest.state();
-}
-
-void describe_guest(const Reconciler& reconciler, const proto::GuestRecord& guest, api::Vm& vm) {
-  const proto::GuestDefinition& definition = guest.definition();
-  vm.set_name(definition.name());
-  vm.set_rack(reconciler.cluster.records.rack_of(guest.owner()));
-  vm.set_host(guest.owner());
-  const GuestState seen = state_of(reconciler, guest);
-  vm.set_state(seen.state);
-  vm.set_note(seen.note);
-  vm.set_epoch(guest.epoch());
-  vm.set_destination(guest.move().destination());
-  vm.set_memory_bytes(definition.memory_bytes());
-  vm.set_tenant(definition.tenant());
-  vm.set_group(definition.group());
-  vm.set_kind(definition.has_libvirt() ? "libvirt" : "emulated");
-  if (const auto* image = ledger::committed_image(guest))
-    *vm.mutable_image_hosts() = image->hosts();
-  vm.set_uncommitted_source(guest.uncommitted().move().source());
-  const std::string& of_twin = value_at(reconciler.twins.troubles(), definition.name());
-  vm.set_last_error(of_twin.empty() ? ledger::trouble_of(guest) : of_twin);
-  const Duration awaited = (unix_ms() - guest.uncommitted().move().handed_over_unix_ms()) * 1ms;
-  if (guest.state() == State::RUNNING && ledger::awaits_arrival(guest) && awaited > kUsualArrival) {
-    vm.set_state("arriving");
-    vm.set_last_error(guest.owner() + " has not reported that it runs and is defined there");
-  }
-  vm.set_isolated(definition.isolated());
-  vm.set_uuid(definition.libvirt().uuid());
-  vm.set_unmovable(ledger::why_it_must_stay(definition));
-}
-
-// The record of a lost guest says that it runs for as long as the store or the probe is in doubt.
-void add_what_fencing_knows(const Reconciler& reconciler, const proto::GuestRecord& guest,
-                            api::Vm& vm) {
-  if (guest.state() != State::RUNNING) return;
-  const std::string evidence = reconciler.fencing.evidence(guest);
-  if (evidence.empty()) {
-    if (vm.last_error().empty()) vm.set_last_error(reconciler.fencing.doubt_about(guest.owner()));
-  } else if (ledger::is_disputed(reconciler.cluster.ledger)) {
-    vm.set_state(state_name(State::STOPPED));
-    vm.set_last_error(evidence + "; it waits for a store that the hosts trust");
-  }
 }
 
 }  // namespace
@@ -249,10 +163,11 @@ void add_what_fencing_knows(const Reconciler& reconciler, const proto::GuestReco
 Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  co_await cluster.await_polled();
   // A host that has only just registered is about to join its rack.
   const auto is_settled = [&](const api::NewVm& vm) {
-    return records_.rack_of(vm.host()).empty() || cluster.racks.live(vm.host()) ||
+    return records_.rack_of(vm.host()).empty() ||
+           (cluster.racks.live(vm.host()) && cluster.inventory.knows(vm.host())) ||
            ledger_.guests.find(vm.definition().name()) != nullptr;
   };
   co_await cluster.term.until([&] { return std::ranges::all_of(request.vms(), is_settled); },
@@ -276,7 +191,7 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
     if (!names.insert(guest.name()).second) {
       throw Error(Error::kInvalid, "{} is defined twice", guest.name());
     }
-    if (const auto* known = ledger_.guests.find(guest.name())) {
+    if (const auto* known = records_.guest(guest.name())) {
       if (known->state() != State::DELETING &&
           google::protobuf::util::MessageDifferencer::Equals(known->definition(), guest)) {
         continue;
@@ -300,44 +215,46 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
 }
 
 Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const auto reconciler = co_await coordinator_.informed_reconciler();
   const Names names(request.names().begin(), request.names().end());
-  for (const auto& name : names) {  // so that a refusal leaves the earlier batches alone too
-    ledger_.guests.require_readable(name);
-    if (const auto* guest = ledger_.guests.find(name)) deletion_of(reconciler->cluster, *guest);
-  }
+  // So that a refusal leaves the earlier batches alone too.
+  for (const auto& name : names) ledger_.guests.require_readable(name);
+  refuse_domains(reconciler->cluster, names, "It will leave the list if you stop it with virsh");
   co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "delete"},
                        [&](const std::string&, const proto::GuestRecord* guest) {
-                         return guest ? deletion_of(reconciler->cluster, *guest) : ledger::Effect();
+                         return guest && !guest->definition().has_libvirt()
+                                    ? ledger::begin_delete(*guest, unix_ms())
+                                    : ledger::Effect();
                        });
   co_return co_await wait_for_guests(*reconciler, names);
 }
 
 Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const auto reconciler = co_await coordinator_.informed_reconciler();
   const Names names(request.names().begin(), request.names().end());
+  refuse_domains(reconciler->cluster, names, "Use `virsh reboot` or `virsh start`");
   for (const auto& name : names) {
-    const auto state = existing(ledger_, name).state();
+    const auto state = existing(records_, name).state();
     if (state == State::FAILED || state == State::STOPPED || state == State::BOOTING) continue;
     if (state == State::RUNNING && was_just_rebooted(records_, name, actor)) continue;
     throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted, or a stopped one",
                 name, state_name(state));
   }
   for (const auto& name : names) {
-    const proto::GuestRecord& known = existing(ledger_, name);
+    const proto::GuestRecord& known = existing(records_, name);
     if (known.state() == State::RUNNING) continue;
-    if (known.state() != State::FAILED || known.definition().has_libvirt()) {
+    if (known.state() != State::FAILED) {
       co_await reconciler->recovery.insist(name, actor);
       continue;
     }
     const auto room = std::make_shared<ClusterView::Reservation>();
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
-          const proto::GuestRecord& guest = existing(ledger_, name);
+          const proto::GuestRecord& guest = existing(records_, name);
           if (guest.state() != State::FAILED) return {};
           room->reset();
-          const std::string host = choose_host(reconciler->cluster, reconciler->fencing, guest,
-                                               ledger::Start::kReboot, {});
+          const std::string host =
+              choose_host(reconciler->cluster, guest, ledger::Start::kReboot, {});
           if (host.empty())
             throw Error(Error::kNoRoom, "no live, uncordoned host has room for {}", name);
           *room =
@@ -352,29 +269,6 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
         room);
   }
   co_return co_await wait_for_guests(*reconciler, names);
-}
-
-Task<api::VmList> GuestApi::label_vm(api::LabelVm request, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const proto::GuestRecord& guest = existing(ledger_, request.name());
-  const proto::LabelDomain labels = check_labels(guest, request);
-  ledger_.hosts.require_readable(guest.owner());
-  const proto::HostRecord host = value_at(ledger_.hosts.all(), guest.owner()).record;
-  const auto connection = co_await reconciler->cluster.network.shared(host.name(), host.address());
-  co_await connection->call<proto::Done>(labels, kGuestTimeout);
-  // Drains go by the record, and the domain may have left that host unnoticed.
-  const auto is_applied = [&] { return has_labels(ledger_.guests.find(request.name()), labels); };
-  if (!co_await reconciler->cluster.term.until(is_applied, kLabelWait)) {
-    throw Error(Error::kConflict,
-                "{} has not reported the labels of {}; see `gangway vm list`, and try again",
-                host.name(), request.name());
-  }
-  reconciler->cluster.term.announce({.actor = actor,
-                                     .kind = "label",
-                                     .subject = request.name(),
-                                     .text = print_json(to_json(request))});
-  co_await coordinator_.catch_up();
-  co_return co_await wait_for_guests(*reconciler, {request.name()});
 }
 
 Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests) {
@@ -392,31 +286,18 @@ Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests
   api::VmList list;
   for (const auto& name : guests) {
     if (const auto* guest = ledger_.guests.find(name))
-      describe_guest(reconciler, *guest, *list.add_vms());
+      *list.add_vms() = describe_guest(reconciler.cluster, *guest);
   }
   co_return list;
 }
 
-api::VmList GuestApi::list_vms() {
-  const auto reconciler = coordinator_.reconciler();
-  api::VmList list;
-  for (const auto& [name, guest] : ledger_.guests.all()) {
-    api::Vm& vm = *list.add_vms();
-    describe_guest(*reconciler, guest.record, vm);
-    add_what_fencing_knows(*reconciler, guest.record, vm);
-  }
-  for (const auto& [name, entry] : ledger_.guests.unreadable()) {
-    api::Vm& vm = *list.add_vms();
-    vm.set_name(name);
-    vm.set_state("unreadable");
-    vm.set_last_error("its record in the store cannot be read; see docs/store.md");
-  }
-  return list;
-}
+api::VmList GuestApi::list_vms() { return describe_guests(coordinator_.reconciler()->cluster); }
 
 api::ImageSource GuestApi::locate_image(const std::string& name) {
   const auto reconciler = coordinator_.reconciler();
-  const proto::GuestRecord& guest = existing(ledger_, name);
+  refuse_domains(reconciler->cluster, {name},
+                 "Gangway keeps no image of a domain; use `virsh dump`");
+  const proto::GuestRecord& guest = existing(records_, name);
   const proto::Image* image = ledger::committed_image(guest);
   if (image == nullptr) {
     throw Error(Error::kNotFound, "{} has no image: {}", name,
@@ -449,7 +330,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   check_prune(request);
   Names names(request.guests().begin(), request.guests().end());
   const bool all = names.empty();
-  for (const auto& name : names) existing(ledger_, name);
+  for (const auto& name : names) existing(records_, name);
   if (all) {
     for (const auto& [name, guest] : ledger_.guests.all()) {
       if (guest.record.has_image()) names.insert(name);
@@ -457,7 +338,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
   }
   ClusterView& cluster = reconciler->cluster;
   Names owners;
-  for (const auto& name : names) owners.insert(ledger_.guests.find(name)->owner());
+  for (const auto& name : names) owners.insert(records_.guest(name)->owner());
   const RollCall roll = co_await call_roll(cluster, std::move(owners));
   Names pruned;
   Names of_unknown_age;
@@ -474,8 +355,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
     }
     // A guest that may be down needs its image, or the paused instance that its move has kept.
     const bool runs = guest->state() == State::RUNNING && roll.runs(*guest) &&
-                      reconciler->fencing.evidence(*guest).empty() &&
-                      !ledger::awaits_arrival(*guest);
+                      cluster.fencing.evidence(*guest).empty();
     if (all && (!runs || guest->has_uncommitted())) return {};
     if (!runs) {
       throw Error(Error::kConflict,

@@ -14,7 +14,6 @@ class GuestApi {
   Task<api::VmList> create_vms(api::CreateVms request, std::string actor);
   Task<api::VmList> delete_vms(api::VmNames request, std::string actor);
   Task<api::VmList> reboot_vms(api::VmNames request, std::string actor);  // failed ones only
-  Task<api::VmList> label_vm(api::LabelVm request, std::string actor);
   api::VmList list_vms();
   api::ImageSource locate_image(const std::string& name);
   Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);

@@ -1,7 +1,10 @@
 #include "control/requests/guest_state.h"
 
 #include "base/names.h"
-#include "ledger/rules/guests.h"
+#include "ledger/rules/domains.h"
+#include "ledger/rules/restarts.h"
+#include "ledger/rules/uncommitted.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {
@@ -12,6 +15,13 @@ using proto::Standstill;
 // A host tells the ledger at once that a guest has started, but its leader is asked only now and
 // then.
 constexpr Duration kReportsLag = 4s;
+
+constexpr Duration kUsualArrival = 3s;  // from a domain's handover until it is reported to run
+
+struct GuestState {
+  std::string state;  // these two as in api::Vm
+  std::string note;
+};
 
 GuestState describe(Standstill::Why why, const std::string& host) {
   switch (why) {
@@ -51,36 +61,128 @@ std::string what_restore_waits_for(const Records& records, const proto::GuestRec
   return text;
 }
 
-}  // namespace
+// A host's list goes with its boot, so only a record can be of a guest that is lost.
+std::string loss_of(const ClusterView& cluster, const GuestRecord& guest) {
+  return guest.boot_id().empty() ? "" : cluster.fencing.evidence(guest);
+}
 
-GuestState state_of(const Reconciler& reconciler, const GuestRecord& guest) {
-  const RackLinks& racks = reconciler.cluster.racks;
+GuestState state_of(const ClusterView& cluster, const GuestRecord& guest) {
+  const RackLinks& racks = cluster.racks;
   const std::string& host = guest.owner();
   const auto state = guest.state() == GuestRecord::RUNNING ? guest.starting() : guest.state();
   if (state == GuestRecord::STOPPED || state == GuestRecord::FAILED) return {state_name(state)};
   // The record follows at once, unless the hosts dispute the store.
-  if (std::string proof = reconciler.fencing.evidence(guest); !proof.empty()) {
+  if (std::string proof = loss_of(cluster, guest); !proof.empty()) {
     if (state != GuestRecord::RUNNING) return {state_name(state), std::move(proof)};
     return {"unknown", proof + ", and its record has not followed yet; see `gangway status`"};
   }
-  if (reconciler.cluster.ledger.hosts.unreadable().contains(host))
+  if (cluster.ledger.hosts.unreadable().contains(host))
     return {"unknown", "its host's record in the store cannot be read; see docs/store.md"};
   if (racks.unreachable(host)) return {state_name(state), host + " does not answer"};
   if (state == GuestRecord::RESTORING)
-    return {state_name(state), what_restore_waits_for(reconciler.cluster.records, guest)};
+    return {state_name(state), what_restore_waits_for(cluster.records, guest)};
   if (state != GuestRecord::RUNNING)
     return {state_name(state), host + " has not yet reported that this is done"};
-  if (now() < reconciler.cluster.records.started_at(guest.definition().name()) + kReportsLag)
+  if (now() < cluster.records.started_at(guest.definition().name()) + kReportsLag)
     return {state_name(state)};
-  const auto& standstills = racks.health(host).standstills;
-  const auto found = standstills.find(checksum_of_name(guest.definition().name()));
-  if (found != standstills.end()) return describe(found->second, host);
-  if (standstills.size() < ledger::kMaxStandstills) return {state_name(state)};
+  if (const auto why = standstill_of(racks, guest.definition(), host)) return describe(*why, host);
+  if (racks.health(host).standstills.size() < ledger::kMaxStandstills) return {state_name(state)};
   return {"unknown", host + " has more guests that do not run than it can tell of"};
 }
 
-std::map<std::string, uint32_t> count_states(const Reconciler& reconciler) {
-  const ClusterView& cluster = reconciler.cluster;
+std::string state_of(const Trouble& trouble) { return trouble.is_down ? "stopped" : "unknown"; }
+
+}  // namespace
+
+const GuestRecord& existing(const Records& records, const std::string& name) {
+  if (const auto* guest = records.guest(name)) return *guest;
+  records.ledger.guests.require_readable(name);
+  throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
+}
+
+std::optional<Standstill::Why> standstill_of(const RackLinks& racks,
+                                             const proto::GuestDefinition& guest,
+                                             const std::string& host) {
+  const auto& standstills = racks.health(host).standstills;
+  if (standstills.empty()) return std::nullopt;
+  std::vector<std::string> names{guest.name()};
+  if (guest.has_libvirt()) names = {guest.libvirt().name(), ledger::unique_name(guest.libvirt())};
+  for (const std::string& name : names) {
+    const auto found = standstills.find(checksum_of_name(name));
+    if (found != standstills.end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+api::Vm describe_guest(const ClusterView& cluster, const GuestRecord& guest) {
+  api::Vm vm;
+  const proto::GuestDefinition& definition = guest.definition();
+  vm.set_name(definition.name());
+  vm.set_rack(cluster.records.rack_of(guest.owner()));
+  vm.set_host(guest.owner());
+  const GuestState seen = state_of(cluster, guest);
+  vm.set_state(seen.state);
+  vm.set_note(seen.note);
+  if (!definition.has_libvirt()) vm.set_epoch(guest.epoch());
+  vm.set_destination(guest.move().destination());
+  vm.set_memory_bytes(definition.memory_bytes());
+  vm.set_tenant(definition.tenant());
+  vm.set_group(definition.group());
+  vm.set_kind(definition.has_libvirt() ? "libvirt" : "emulated");
+  if (const auto* image = ledger::committed_image(guest))
+    *vm.mutable_image_hosts() = image->hosts();
+  vm.set_uncommitted_source(guest.uncommitted().move().source());
+  vm.set_last_error(ledger::trouble_of(guest));
+  const Duration awaited = (unix_ms() - guest.uncommitted().move().handed_over_unix_ms()) * 1ms;
+  if (guest.state() == GuestRecord::RUNNING && ledger::awaits_arrival(guest) &&
+      awaited > kUsualArrival) {
+    vm.set_state("arriving");
+    vm.set_last_error(guest.owner() + " has not reported that it runs and is defined there");
+  }
+  vm.set_isolated(definition.isolated());
+  vm.set_uuid(definition.libvirt().uuid());
+  vm.set_unmovable(ledger::why_it_must_stay(definition));
+  // The record of a lost guest says that it runs for as long as the store is in doubt.
+  const std::string loss = loss_of(cluster, guest);
+  if (guest.state() == GuestRecord::RUNNING && !loss.empty() &&
+      ledger::is_disputed(cluster.ledger)) {
+    vm.set_state(state_name(GuestRecord::STOPPED));
+    vm.set_last_error(loss + "; it waits for a store that the hosts trust");
+  }
+  return vm;
+}
+
+api::VmList describe_guests(const ClusterView& cluster) {
+  api::VmList list;
+  std::map<std::string, Trouble> troubles = find_troubles(cluster);
+  const std::map<std::string, Names> doubled = cluster.inventory.doubled();
+  for (const GuestRecord* guest : cluster.records.guests()) {
+    api::Vm& vm = *list.add_vms() = describe_guest(cluster, *guest);
+    if (const auto trouble = troubles.extract(vm.name())) vm.set_last_error(trouble.mapped().text);
+    if (const Names& hosts = value_at(doubled, vm.name()); !hosts.empty()) {
+      vm.set_last_error(fmt::format("it runs on both {}; stop one copy with `virsh destroy`",
+                                    fmt::join(hosts, " and ")));
+    }
+  }
+  for (const auto& [name, trouble] : troubles) {
+    api::Vm& vm = *list.add_vms() =
+        describe_guest(cluster, *running_on(trouble.host, trouble.domain));
+    vm.set_state(state_of(trouble));
+    vm.set_last_error(trouble.text);
+  }
+  for (const auto& [name, entry] : cluster.ledger.guests.unreadable()) {
+    api::Vm& vm = *list.add_vms();
+    vm.set_name(name);
+    vm.set_state("unreadable");
+    vm.set_last_error("its record in the store cannot be read; see docs/store.md");
+  }
+  std::sort(list.mutable_vms()->pointer_begin(), list.mutable_vms()->pointer_end(),
+            [](const api::Vm* a, const api::Vm* b) { return a->name() < b->name(); });
+  for (const std::string& host : cluster.inventory.silent_hosts()) list.add_silent_hosts(host);
+  return list;
+}
+
+std::map<std::string, uint32_t> count_states(const ClusterView& cluster) {
   std::map<std::string, uint32_t> counts;
   for (const auto& [state, guests] : cluster.records.states()) counts[state_name(state)] = guests;
   Names doubtful;
@@ -90,13 +192,15 @@ std::map<std::string, uint32_t> count_states(const Reconciler& reconciler) {
       doubtful.insert(host);
   }
   for (const std::string& host : doubtful) {
-    for (const std::string& name : cluster.ledger.guests_of(host)) {
-      const GuestRecord& guest = *cluster.ledger.guests.find(name);
+    for (const std::string& name : cluster.records.guests_of(host)) {
+      const GuestRecord& guest = *cluster.records.guest(name);
       if (guest.owner() != host || guest.state() != GuestRecord::RUNNING) continue;
       --counts[state_name(guest.state())];
-      ++counts[state_of(reconciler, guest).state];
+      ++counts[state_of(cluster, guest).state];
     }
   }
+  for (const auto& [name, trouble] : find_troubles(cluster))
+    counts[state_of(trouble)] += cluster.records.guest(name) == nullptr;
   counts["unreadable"] = cluster.ledger.guests.unreadable().size();
   std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });
   return counts;

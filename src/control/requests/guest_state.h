@@ -4,15 +4,21 @@
 
 namespace gangway::control {
 
+// Throws Error::kNotFound if there is no such guest.
+const proto::GuestRecord& existing(const Records& records, const std::string& name);
+
+// Why the host has not seen the guest run for some seconds, if it says so.
+std::optional<proto::Standstill::Why> standstill_of(const RackLinks& racks,
+                                                    const proto::GuestDefinition& guest,
+                                                    const std::string& host);
+
 // What an administrator is told of a guest. Its record says only that it may run, so this also goes
 // by what its host last said of it, and by any proof that the host has lost it.
-struct GuestState {
-  std::string state;  // these two as in api::Vm
-  std::string note;
-};
-GuestState state_of(const Reconciler& reconciler, const proto::GuestRecord& guest);
+api::Vm describe_guest(const ClusterView& cluster, const proto::GuestRecord& guest);
+// All guests, and the domains that a move has left down.
+api::VmList describe_guests(const ClusterView& cluster);
 
-// How many guests are in each state. It looks only at the hosts that say that some do not run.
-std::map<std::string, uint32_t> count_states(const Reconciler& reconciler);
+// How many of those are in each state. It looks only at the hosts that say that some do not run.
+std::map<std::string, uint32_t> count_states(const ClusterView& cluster);
 
 }  // namespace gangway::control

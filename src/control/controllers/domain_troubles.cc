@@ -1,0 +1,146 @@
+#include "control/controllers/domain_troubles.h"
+
+#include <ranges>
+
+#include "ledger/rules/uncommitted.h"
+#include "ledger/server/disputes.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kStepInterval = 1s;
+constexpr int kMaxStranded = 500;  // in one answer about a drain
+
+Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move) {
+  const std::string& keeper = move.domain().keeper();
+  const std::string& other = keeper == move.source() ? move.destination() : move.source();
+  Trouble trouble{move.domain().definition(), keeper, move.gang()};
+  trouble.is_down = cluster.fencing.is_known_off(keeper);
+  trouble.text =
+      trouble.is_down
+          ? fmt::format(
+                "it went down with {0} in its move; if {0} will not return soon, run `gangway vm "
+                "settle {1} --on {2}`",
+                keeper, move.guest(), other)
+          : fmt::format(
+                "{0} has it, and fell silent in its move; if {0} has lost power, run `gangway host "
+                "confirm-off {0} && gangway vm settle {1} --on {2}`",
+                keeper, move.guest(), other);
+  return trouble;
+}
+
+// An administrator may have started it elsewhere, or a later move may have taken it there.
+bool is_elsewhere(const Records& records, const proto::MoveRecord& move) {
+  const proto::GuestRecord* guest = records.guest(move.guest());
+  return guest != nullptr && guest->owner() != move.domain().keeper() &&
+         guest->definition().libvirt().uuid() == move.domain().definition().libvirt().uuid();
+}
+
+bool is_logged(const Records& records, const Event& event) {
+  for (const auto& [name, stored] : records.events.all() | std::views::reverse) {
+    if (stored.record.subject() == event.subject && !stored.record.by_host())
+      return stored.record.text() == event.text && stored.record.drain() == event.drain;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<Trouble> find_stranded(const ClusterView& cluster) {
+  const Records& records = cluster.records;
+  std::vector<Trouble> troubles;
+  for (const std::string& name : records.uncommitted()) {
+    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    if (!guest.definition().has_libvirt() || !cluster.racks.unreachable(guest.owner())) continue;
+    const proto::MoveRecord& move = guest.uncommitted().move();
+    troubles.push_back(
+        {guest.definition(), guest.owner(), move.gang(),
+         fmt::format("{0} has it, and fell silent in its move; if {0} has lost power, run `gangway "
+                     "host confirm-off {0}`, which returns it to {1}",
+                     guest.owner(), move.source())});
+  }
+  for (const std::string& host : records.unsettled_hosts()) {
+    if (!cluster.racks.unreachable(host)) continue;
+    std::map<std::string, const proto::MoveRecord*> latest;  // by guest
+    for (const proto::MoveRecord* move : records.unsettled_on(host)) {
+      const proto::MoveRecord*& known = latest[move->guest()];
+      if (known == nullptr || known->decided_unix_ms() < move->decided_unix_ms()) known = move;
+    }
+    for (const auto& [guest, move] : latest) {
+      if (move->domain().keeper() == host && !is_elsewhere(records, *move))
+        troubles.push_back(with_lost_keeper(cluster, *move));
+    }
+  }
+  return troubles;
+}
+
+void add_stranded(const ClusterView& cluster, api::Drain& drain) {
+  for (const Trouble& trouble : find_stranded(cluster)) {
+    if (trouble.drain != drain.id() || drain.stranded_size() == kMaxStranded) continue;
+    api::Straggler& entry = *drain.add_stranded();
+    entry.set_guest(trouble.domain.name());
+    entry.set_source(trouble.host);
+    entry.set_reason(trouble.text);
+  }
+}
+
+bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,
+                         const proto::Inventory::Fence& fence) {
+  if (fence.move() == 0) return true;
+  const proto::GuestRecord& guest = value_at(cluster.ledger.guests.all(), fence.guest()).record;
+  return guest.move().id() != fence.move() && !ledger::is_uncommitted(guest, fence.move()) &&
+         !cluster.ledger.unsettled_moves_of(host).contains(ledger::move_name(fence.move())) &&
+         !cluster.inventory.is_outdated_about(host, fence.uuid());
+}
+
+std::vector<Trouble> find_fenced(const ClusterView& cluster) {
+  std::vector<Trouble> troubles;
+  if (ledger::is_disputed(cluster.ledger)) return troubles;  // the right store may know them all
+  for (const std::string& host : cluster.inventory.hosts_with_fences()) {
+    const Listing& listing = cluster.inventory.listing(host);
+    for (const proto::Inventory::Fence& fence : listing.fences) {
+      if (!is_unknown_to_store(cluster, host, fence)) continue;
+      Trouble trouble{.host = host, .is_down = !listing.has_process_of(fence.uuid())};
+      trouble.domain.set_name(fence.guest());
+      trouble.domain.mutable_libvirt()->set_uuid(fence.uuid());
+      trouble.text =
+          fence.move() == 0
+              ? fmt::format("{} cannot read its move file, and so will not start it; see its log",
+                            host)
+              : fmt::format(
+                    "{} does not know how its move from {} to {} ended, and the store cannot say; "
+                    "run `gangway vm settle {} --on HOST` for the host that is to keep it",
+                    host, fence.source(), fence.destination(), fence.guest());
+      troubles.push_back(std::move(trouble));
+    }
+  }
+  return troubles;
+}
+
+std::map<std::string, Trouble> find_troubles(const ClusterView& cluster) {
+  std::map<std::string, Trouble> troubles;
+  for (const auto find : {find_fenced, find_stranded}) {
+    for (const Trouble& trouble : find(cluster)) troubles[trouble.domain.name()] = trouble;
+  }
+  return troubles;
+}
+
+void DomainTroubles::step() {
+  if (now() < next_step_ || !cluster_.is_polled()) return;
+  next_step_ = now() + kStepInterval;
+  for (const std::string& host : cluster_.records.unsettled_hosts()) {
+    for (const proto::MoveRecord* move : cluster_.records.unsettled_on(host))
+      cluster_.racks.request_reconcile(host, move->guest());
+  }
+  const auto earlier = std::exchange(logged_, {});
+  for (const Trouble& trouble : find_stranded(cluster_)) {
+    const std::string& name = trouble.domain.name();
+    const Event event{
+        .kind = "stranded", .subject = name, .drain = trouble.drain, .text = trouble.text};
+    logged_[name] = trouble.text;
+    if (value_at(earlier, name) != trouble.text && !is_logged(cluster_.records, event))
+      cluster_.term.announce(event);
+  }
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,40 @@
+// Domains that a move has left in a state which only an administrator can end. Loop only.
+#pragma once
+
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+
+struct Trouble {
+  proto::GuestDefinition domain;
+  std::string host;
+  std::string drain;     // if it is known
+  std::string text;      // with the command that helps
+  bool is_down = false;  // it is known not to run
+};
+
+// The domains that are with a host which was lost in their move.
+std::vector<Trouble> find_stranded(const ClusterView& cluster);
+void add_stranded(const ClusterView& cluster, api::Drain& drain);
+
+// Whether the store will never give the host a verdict on this move file.
+bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,
+                         const proto::Inventory::Fence& fence);
+// The domains that such a file keeps from starting.
+std::vector<Trouble> find_fenced(const ClusterView& cluster);
+
+std::map<std::string, Trouble> find_troubles(const ClusterView& cluster);  // of both, by guest
+
+// Reminds the ends of decided moves to settle, and logs an event for each stranded domain.
+class DomainTroubles {
+ public:
+  explicit DomainTroubles(ClusterView& cluster) : cluster_(cluster) {}
+  void step();
+
+ private:
+  ClusterView& cluster_;
+  Time next_step_;
+  std::map<std::string, std::string> logged_;  // by guest
+};
+
+}  // namespace gangway::control

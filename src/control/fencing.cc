@@ -1,0 +1,113 @@
+#include "control/fencing.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kAnswerTimeout = 5s;
+constexpr Duration kKnockTimeout = 200ms;  // it delays each answer about a drain with a dead host
+
+}  // namespace
+
+const proto::PowerRecord& Fencing::power_of(const std::string& host,
+                                            const std::string& boot_id) const {
+  const auto* power = ledger_.power.find(host);
+  return power != nullptr && power->boot_id() == boot_id ? *power
+                                                         : proto::PowerRecord::default_instance();
+}
+
+const proto::PowerRecord& Fencing::power_of(const std::string& host) const {
+  return power_of(host, value_at(ledger_.hosts.all(), host).record.boot_id());
+}
+
+std::string Fencing::evidence(const std::string& host, const std::string& boot_id) const {
+  const auto* record = ledger_.hosts.find(host);
+  if (record == nullptr) return "";
+  if (record->boot_id() != boot_id) return host + " has rebooted";
+  return racks_.unreachable(host) ? power_of(host, boot_id).evidence() : "";
+}
+
+bool Fencing::is_known_off(const std::string& host) const {
+  if (!racks_.unreachable(host)) return false;
+  const proto::PowerRecord& known = power_of(host);
+  // A host that has disputed the store since then had power.
+  const auto& [dispute, disputed_at] = value_at(ledger_.disputes.all(), host);
+  const bool is_refuted =
+      dispute.has_mark() && !dispute.accepted() && disputed_at > ledger_.power.revision(host);
+  return known.by_administrator() && !known.lapsed() && !is_refuted;
+}
+
+Task<bool> Fencing::is_off_now(std::string host) {
+  if (!is_known_off(host) || co_await knock(host)) co_return false;
+  co_return !term_.over() && is_known_off(host);
+}
+
+// This path depends on neither the rack's leader nor the host's daemon.
+Task<bool> Fencing::knock(std::string host) {
+  return network_.knock(host, value_at(ledger_.hosts.all(), host).record.address(), kKnockTimeout);
+}
+
+// A host counts as live for some seconds after it has lost power, so this asks the host itself.
+Task<bool> Fencing::answers(std::string host) {
+  proto::AskLastWork question;
+  question.add_hosts(host);
+  question.set_name_hosts(true);
+  const std::string rack = records_.rack_of(host);
+  const auto reply = co_await racks_.ask<proto::LastWork>(rack, question, kAnswerTimeout);
+  co_return has(reply.answered(), host);
+}
+
+Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string actor) {
+  co_await term_.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* record = ledger_.hosts.find(host);
+    if (record == nullptr || record->boot_id() != boot_id || is_known_off(host)) return {};
+    proto::PowerRecord known = power_of(host);
+    known.set_boot_id(boot_id);
+    known.set_evidence(fmt::format("{} confirmed that {} is off", actor, host));
+    known.set_by_administrator(true);
+    known.clear_lapsed();
+    ledger_.power.put(transaction, host, ledger_.power.revision(host), known);
+    return Event{actor, "confirm-off", host, "", "has no power"};
+  });
+}
+
+// The host may have been on again in the time that the store lacks, whatever was proven before.
+Task<> Fencing::note_backup(std::string host, uint64_t later_hosts) {
+  co_await term_.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* record = ledger_.hosts.find(host);
+    if (record == nullptr) return {};
+    proto::PowerRecord known = power_of(host);
+    known.set_boot_id(record->boot_id());
+    known.set_lapsed(!known.evidence().empty());
+    known.mutable_from_backup()->set_hosts(later_hosts);
+    ledger_.power.put(transaction, host, ledger_.power.revision(host), known);
+    return {};
+  });
+}
+
+// The host is heard from in the very boot that was said to have ended. Its leader's word is not
+// enough: after a partition, that may still list a host that has just died.
+Task<> Fencing::withdraw_false_proof(std::string host) {
+  const auto withdraw = [&]() -> Task<> {
+    if (!co_await knock(host) && !co_await answers(host))
+      throw Error(Error::kUnknown, "{} does not answer", host);
+    co_await ledger_.cache.catch_up();  // it registers a new boot before it is heard from
+    co_await term_.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+      if (!power_of(host).boot_id().empty() && racks_.live(host))
+        ledger_.power.erase(transaction, host, ledger_.power.revision(host));
+      return {};
+    });
+  };
+  while (!term_.over() && racks_.live(host) && co_await try_await(withdraw()))
+    co_await sleep(kRetryInterval);
+}
+
+void Fencing::step(const Changes& changes) {
+  for (const auto& host : changes.hosts) {
+    if (!racks_.live(host) || power_of(host).boot_id().empty()) continue;
+    term_.start("noting that " + host + " is on",
+                [this, host] { return withdraw_false_proof(host); });
+  }
+}
+
+}  // namespace gangway::control

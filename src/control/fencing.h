@@ -1,0 +1,50 @@
+#pragma once
+
+#include "control/rack_links.h"
+
+namespace gangway::control {
+
+// Says whether a host's guests cannot be running. There are two proofs: the host has registered a
+// new boot, or `gangway host confirm-off` has named it. That a host is unreachable is no proof.
+//
+// A proof is always about one boot of a host. A boot that has ended never resumes, so the proof
+// stays true. It says nothing about a guest that the host took in a later boot. Loop only.
+class Fencing {
+ public:
+  Fencing(Records& records, LeaderTerm& term, RackLinks& racks, net::Network& network)
+      : records_(records), term_(term), racks_(racks), network_(network) {}
+
+  // Returns the proof that the boot in which the owner took the guest has ended. It is empty if
+  // there is none.
+  std::string evidence(const proto::GuestRecord& guest) const {
+    return evidence(guest.owner(), guest.boot_id());
+  }
+  std::string evidence(const std::string& host, const std::string& boot_id) const;
+  // What others than the host know of that boot; empty if nothing.
+  const proto::PowerRecord& power_of(const std::string& host, const std::string& boot_id) const;
+
+  // Whether the host has been confirmed off, and its daemon has not been heard from since.
+  bool is_known_off(const std::string& host) const;
+  // The same, unless its address answers. libvirt starts domains on a host whose daemon is down.
+  Task<bool> is_off_now(std::string host);
+  // Does nothing if that boot is already known to have ended.
+  Task<> confirm_off(std::string host, std::string boot_id, std::string actor);
+  // For each host that is not live when a store is accepted: see proto::FromBackup.
+  Task<> note_backup(std::string host, uint64_t later_hosts);
+
+  void step(const Changes& changes);
+
+ private:
+  const proto::PowerRecord& power_of(const std::string& host) const;  // in its registered boot
+  Task<bool> knock(std::string host);
+  Task<bool> answers(std::string host);
+  Task<> withdraw_false_proof(std::string host);
+
+  Records& records_;
+  ledger::Ledger& ledger_ = records_.ledger;
+  LeaderTerm& term_;
+  RackLinks& racks_;
+  net::Network& network_;
+};
+
+}  // namespace gangway::control

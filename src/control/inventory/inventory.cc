@@ -1,0 +1,188 @@
+#include "control/inventory/inventory.h"
+
+#include "control/settings.h"
+#include "ledger/rules/questions.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kLookTimeout = 2s;    // an administrator is waiting
+constexpr Duration kFetchTimeout = 10s;  // a daemon that has just started describes every domain
+constexpr Duration kLeaderDelay = 8s;    // a leader holds an answer until its uplink has room
+constexpr Duration kLoadTimeout = 5s;
+constexpr Duration kRecheckInterval = 2s;  // by then the leader has reported a list's digest
+
+// A host may change its digest as often as it likes. So its fetches are at least this far apart,
+// and its lists take no more than this share of the cap, or this much of the coordinator's time.
+constexpr Duration kMinGap = 250ms;
+constexpr double kShareOfCap = 0.01;
+constexpr double kMaxBytesPerSecond = 1e6;
+constexpr int kFetchesInRack = 4;
+
+}  // namespace
+
+bool Inventory::knows(const std::string& host) const {
+  return listing(host).digest != 0 || !records_.has_libvirt(host);
+}
+
+bool Inventory::is_current(const std::string& host) const {
+  return racks_.live(host) && knows(host) && error(host).empty();
+}
+
+bool Inventory::is_outdated(const std::string& host) const {
+  return !is_current(host) || listing(host).digest != racks_.health(host).inventory ||
+         !value_at(hosts_, host).judged_at.empty();
+}
+
+Names Inventory::silent_hosts() const {
+  Names silent;
+  for (const auto& [host, stored] : records_.ledger.hosts.all()) {
+    if (!is_current(host) && !fencing_.is_known_off(host) &&
+        (stored.record.has_libvirt() || racks_.unreachable(host))) {
+      silent.insert(host);
+    }
+  }
+  return silent;
+}
+
+Task<> Inventory::await_loaded() {
+  co_await term_.until([this] { return is_loaded_; }, kLoadTimeout);
+}
+
+void Inventory::step(const Changes& changes) {
+  for (const std::string& host : changes.hosts) follow_host(host);
+  for (const std::string& host : racks_.take_new_inventories()) due_[host] = now();
+  index_.step(changes.guests);
+  std::erase_if(due_, [&](const auto& entry) {
+    const std::string& name = entry.first;
+    if (!racks_.live(name) || !records_.has_libvirt(name)) return true;
+    if (now() < std::max(entry.second, hosts_[name].not_before)) return false;
+    if (!is_outdated(name)) return true;
+    const std::string& rack = records_.rack_of(name);
+    if (fetching_[rack] == kFetchesInRack) return false;
+    ++fetching_[rack];
+    hosts_[name].not_before = Time::max();
+    term_.start("fetching the inventory of " + name,
+                [this, name, rack] { return fetch_in_turn(name, rack); });
+    return false;
+  });
+  const auto is_unasked = [&](auto& entry) { return hosts_[entry.first].asked == Time::min(); };
+  const auto is_unheard = [&](auto& entry) {
+    return entry.second.record.has_libvirt() && !racks_.live(entry.first);
+  };
+  is_loaded_ =
+      is_loaded_ || now() >= began_ + kLoadTimeout ||
+      (std::ranges::none_of(due_, is_unasked) &&
+       (racks_.all_polled() || std::ranges::none_of(records_.ledger.hosts.all(), is_unheard)));
+}
+
+void Inventory::follow_host(const std::string& name) {
+  due_[name] = now();
+  Host& host = hosts_[name];
+  const proto::HostRecord& record = value_at(records_.ledger.hosts.all(), name).record;
+  if (record.has_libvirt() && record.boot_id() == host.boot_id && !fencing_.is_known_off(name))
+    return;
+  index_.replace(name, {});
+  with_fences_.erase(name);
+  host = {.judged_at = std::move(host.judged_at), .not_before = host.not_before};
+}
+
+// The lists of both ends are wrong from the moment of a verdict until they are fetched again. The
+// domain would be ordered away a second time meanwhile, and its room given to another.
+void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveRecord& move) {
+  const proto::Verdict& verdict = move.domain();
+  const std::string& uuid = verdict.definition().libvirt().uuid();
+  const bool is_new = before == nullptr || before->domain().keeper() != verdict.keeper();
+  for (const std::string& end : {move.destination(), move.source()}) {
+    const bool has_settled =
+        !is_new && has(before->domain().unsettled(), end) && !has(verdict.unsettled(), end);
+    if (!is_new && !has_settled) continue;
+    hosts_[end].judged_at[uuid] = due_[end] = now();
+    const bool runs_it = end == verdict.keeper() && !verdict.is_shut_off();
+    // A source that keeps its domain has listed it all along, unless it has stopped.
+    const bool has_arrived =
+        end == move.destination() && !index_.of(end).contains(uuid) && !fencing_.is_known_off(end);
+    if (!is_new || (runs_it && !has_arrived)) continue;
+    index_.set(end, uuid, runs_it ? running_on(end, verdict.definition()) : nullptr);
+  }
+}
+
+Task<> Inventory::look_at(Names hosts) {
+  TaskGroup looks;
+  for (const std::string& host : hosts) {
+    if (!records_.may_run_domains(host) || !racks_.live(host)) continue;
+    looks.start([&]() -> Task<> { co_await try_await(fetch(host, kLookTimeout)); });
+  }
+  co_await looks.join();
+}
+
+Task<> Inventory::fetch_in_turn(std::string name, std::string rack) {
+  const Time began = now();
+  size_t bytes = 0;
+  const auto failure = co_await try_await(fetch(name, kFetchTimeout), bytes);
+  Host& host = hosts_[name];
+  if (failure && host.asked < began) host.error = excerpt(failure->what());
+  const double cap = std::max(racks_.uplink(rack).cap_bits_per_second(), kMinCap) / 8.0;
+  const double seconds = bytes / std::min(kShareOfCap * cap, kMaxBytesPerSecond);
+  host.not_before = now() + std::max(kMinGap, from_seconds(seconds));
+  const bool is_wanted = !failure && (!host.judged_at.empty() || due_[name] > began);
+  if (!is_wanted) due_[name] = now() + kRecheckInterval;
+  --fetching_[rack];
+  term_.wake();
+}
+
+Task<size_t> Inventory::fetch(std::string name, Duration timeout) {
+  const auto boot_id = [&] { return value_at(records_.ledger.hosts.all(), name).record.boot_id(); };
+  const std::string boot = boot_id();
+  const Time asked = now();
+  proto::AskLibvirt question;
+  question.add_hosts(name);
+  question.set_list_domains(true);
+  question.set_timeout_ms(timeout / 1ms);
+  ledger::sign_question(question, records_.answer_keys({name}));
+  const std::string rack = records_.rack_of(name);
+  const auto reply =
+      co_await racks_.ask<proto::LibvirtAnswers>(rack, question, timeout + kLeaderDelay);
+  if (reply.answers_size() != 1 || reply.answers(0).host() != name)
+    throw Error(Error::kUnknown, "{} has not listed its domains in time", name);
+  if (asked >= hosts_[name].asked && boot == boot_id() && !term_.over() &&
+      !fencing_.is_known_off(name)) {
+    hosts_[name].boot_id = boot;
+    absorb(reply.answers(0), asked);
+    due_.try_emplace(name, now() + kRecheckInterval);
+  }
+  co_return reply.ByteSizeLong();
+}
+
+void Inventory::absorb(const proto::LibvirtAnswer& answer, Time asked) {
+  const std::string& name = answer.host();
+  Host& host = hosts_[name];
+  host.asked = asked;
+  host.error.clear();
+  ListedGuests guests;
+  try {
+    std::tie(host.listing, guests) = read_listing(answer);
+  } catch (const Error& error) {
+    host.error = error.what();
+    return;
+  }
+  if (!records_.has_libvirt(name)) return;  // Gangway cannot move its domains
+  with_fences_.erase(name);
+  if (!host.listing.fences.empty()) with_fences_.insert(name);
+
+  std::erase_if(host.judged_at, [&](const auto& entry) { return entry.second < asked; });
+  for (const auto& [uuid, at] : host.judged_at) guests.erase(uuid);
+  for (const auto& [uuid, known] : index_.of(name)) {
+    const auto state = value_at(host.listing.domains, uuid).state;
+    if (host.judged_at.contains(uuid) || state == proto::Inventory::Domain::ARRIVING)
+      guests[uuid] = known;
+  }
+  // An end that has yet to settle may still have a paused copy, which will never run.
+  for (const proto::MoveRecord* move : records_.unsettled_on(name)) {
+    if (move->domain().keeper() != name || move->domain().is_shut_off())
+      guests.erase(move->domain().definition().libvirt().uuid());
+  }
+  index_.replace(name, guests);
+}
+
+}  // namespace gangway::control

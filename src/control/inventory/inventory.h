@@ -1,0 +1,77 @@
+#pragma once
+
+#include "control/fencing.h"
+#include "control/inventory/domain_index.h"
+
+namespace gangway::control {
+
+// The coordinator's copy of the hosts' inventories. It fetches one whenever its digest changes, and
+// lists the active domains in Records. Each term starts with none. Loop only.
+//
+// It is a hint for lists, room and plans, and never a reason to start or stop a domain. A silent
+// host's last list stays until that host reboots, or is confirmed off. See journal/inventory.md.
+class Inventory {
+ public:
+  Inventory(Records& records, LeaderTerm& term, RackLinks& racks, const Fencing& fencing)
+      : records_(records), term_(term), racks_(racks), fencing_(fencing) {}
+
+  void step(const Changes& changes);
+  // Must see each change of a domain's MoveRecord at once, since the guest's record goes with it.
+  void note_verdict(const proto::MoveRecord* before, const proto::MoveRecord& move);
+
+  // Fetches these hosts' lists now. It waits a few seconds at most for a host.
+  Task<> look_at(Names hosts);
+
+  // Whether the hosts that answer promptly have been asked in this term. It stays true.
+  bool is_loaded() const { return is_loaded_; }
+  Task<> await_loaded();
+  // Whether the host has given a list in this term and boot, or needs none.
+  bool knows(const std::string& host) const;
+  // The hosts whose domains are unknown, or may have changed unseen.
+  Names silent_hosts() const;
+
+  const Listing& listing(const std::string& host) const { return value_at(hosts_, host).listing; }
+  // Why its last answer was of no use, or empty.
+  const std::string& error(const std::string& host) const { return value_at(hosts_, host).error; }
+  // Whether it has answered a question that was asked at that time or later.
+  bool has_answered(const std::string& host, Time since) const {
+    return value_at(hosts_, host).asked >= since;
+  }
+  // Whether its list is from before the last change of a verdict on this domain.
+  bool is_outdated_about(const std::string& host, const std::string& uuid) const {
+    return value_at(hosts_, host).judged_at.contains(uuid);
+  }
+  const Names& hosts_with_fences() const { return with_fences_; }
+  std::map<std::string, Names> doubled() const { return index_.doubled(); }
+
+ private:
+  struct Host {
+    Listing listing;
+    std::string error;
+    std::string boot_id;                    // in which the list was asked for
+    Time asked = Time::min();               // for the latest answer
+    std::map<std::string, Time> judged_at;  // by UUID: a list from before is wrong about it
+    Time not_before;                        // of the next fetch; Time::max() during one
+  };
+
+  bool is_current(const std::string& host) const;
+  bool is_outdated(const std::string& host) const;
+  void follow_host(const std::string& name);
+  Task<> fetch_in_turn(std::string name, std::string rack);
+  Task<size_t> fetch(std::string name, Duration timeout);  // returns the answer's bytes
+  void absorb(const proto::LibvirtAnswer& answer, Time asked);
+
+  Records& records_;
+  LeaderTerm& term_;
+  RackLinks& racks_;
+  const Fencing& fencing_;
+  DomainIndex index_{records_, std::bind_front(&Inventory::is_current, this)};
+  absl::node_hash_map<std::string, Host> hosts_;
+  std::map<std::string, Time> due_;      // by host: when to compare its digests again
+  std::map<std::string, int> fetching_;  // by rack
+  Names with_fences_;
+  const Time began_ = now();
+  bool is_loaded_ = false;
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,246 @@
+#include "control/requests/domain_api.h"
+
+#include "base/json.h"
+#include "base/names.h"
+#include "control/requests/guest_state.h"
+#include "ledger/rules/domain_moves.h"
+#include "ledger/rules/domains.h"
+#include "ledger/server/disputes.h"
+
+namespace gangway::control {
+namespace {
+
+using State = proto::GuestRecord;
+
+constexpr Duration kHostTimeout = 30s;
+
+Task<> call_host(ClusterView& cluster, std::string name, const google::protobuf::Message& request) {
+  cluster.ledger.hosts.require_readable(name);
+  const std::string address = value_at(cluster.ledger.hosts.all(), name).record.address();
+  const auto connection = co_await cluster.network.shared(name, address);
+  co_await connection->call<proto::Done>(request, kHostTimeout);
+}
+
+proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::LabelVm& request) {
+  const proto::GuestDefinition& old = guest.definition();
+  if (!old.has_libvirt()) throw Error(Error::kInvalid, "{} is not a libvirt domain", old.name());
+  if (guest.state() != State::RUNNING || guest.has_move() || guest.has_uncommitted()) {
+    throw Error(Error::kConflict, "{} is moving or is not running; try again later", old.name());
+  }
+  if (!request.tenant().empty()) check_name("a tenant", request.tenant());
+  if (!request.group().empty()) check_name("a group", request.group());
+  if ((request.has_isolated() ? request.isolated() : old.isolated()) &&
+      (request.has_tenant() ? request.tenant() : old.tenant()).empty()) {
+    throw Error(Error::kInvalid, "{} would be isolated, so it must name its tenant", old.name());
+  }
+  proto::LabelDomain labels;
+  labels.set_guest(old.name());
+  if (request.has_tenant()) labels.set_tenant(request.tenant());
+  if (request.has_isolated()) labels.set_isolated(request.isolated());
+  if (request.has_group()) labels.set_group(request.group());
+  return labels;
+}
+
+bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& labels) {
+  if (guest == nullptr) return false;
+  const proto::GuestDefinition& has = guest->definition();
+  return (!labels.has_tenant() || has.tenant() == labels.tenant()) &&
+         (!labels.has_isolated() || has.isolated() == labels.isolated()) &&
+         (!labels.has_group() || has.group() == labels.group());
+}
+
+// The moves of this guest of which a host has a file, and the store no verdict for that host.
+std::vector<proto::MoveRecord> unknown_moves(const ClusterView& cluster, const std::string& guest) {
+  std::vector<proto::MoveRecord> moves;
+  for (const std::string& host : cluster.inventory.hosts_with_fences()) {
+    const Listing& listing = cluster.inventory.listing(host);
+    for (const proto::Inventory::Fence& fence : listing.fences) {
+      if (fence.guest() != guest || fence.move() == 0 ||
+          !is_unknown_to_store(cluster, host, fence) ||
+          std::ranges::count(moves, fence.move(), &proto::MoveRecord::id) > 0) {
+        continue;
+      }
+      proto::MoveRecord move =
+          value_at(cluster.ledger.moves.all(), ledger::move_name(fence.move())).record;
+      if (move.id() != 0 && move.guest() != guest) continue;  // the host has made the file up
+      if (!move.has_domain()) {
+        move.set_id(fence.move());
+        move.set_guest(guest);
+        move.set_source(fence.source());
+        move.set_destination(fence.destination());
+        move.set_decided_unix_ms(unix_ms());
+        proto::GuestDefinition& domain = *move.mutable_domain()->mutable_definition();
+        domain.set_name(guest);
+        domain.mutable_libvirt()->set_uuid(fence.uuid());
+        domain.mutable_libvirt()->set_name(value_at(listing.domains, fence.uuid()).name);
+      }
+      moves.push_back(std::move(move));
+    }
+  }
+  return moves;
+}
+
+const proto::MoveRecord& last_move_of(const ledger::Ledger& ledger, const std::string& guest) {
+  const proto::MoveRecord* last = nullptr;
+  for (const auto& [name, stored] : ledger.moves.all()) {
+    const proto::MoveRecord& move = stored.record;
+    if (move.guest() != guest || !move.has_domain()) continue;
+    if (last == nullptr || last->decided_unix_ms() < move.decided_unix_ms()) last = &move;
+  }
+  if (last != nullptr) return *last;
+  throw Error(Error::kNotFound, "no move of a domain {} is unsettled; see `gangway vm list`",
+              guest);
+}
+
+// A verdict stands, unless its keeper went down before it had settled.
+void check_may_overrule(const ClusterView& cluster, const proto::MoveRecord& move) {
+  const std::string& keeper = move.domain().keeper();
+  if (!has(move.domain().unsettled(), keeper) || cluster.racks.live(keeper)) {
+    throw Error(Error::kConflict,
+                "the last move of {} has left it with {}; if that host is gone, see `gangway vm "
+                "definition --help`",
+                move.guest(), keeper);
+  }
+}
+
+// No other host may be able to run the domain, unless this verdict will take it from that host.
+void check_no_rival(const ClusterView& cluster, const proto::MoveRecord& move,
+                    const std::string& keeper, const SafetyEvidence& evidence) {
+  const std::string& uuid = move.domain().definition().libvirt().uuid();
+  for (const std::string& end : {keeper, move.source(), move.destination()}) {
+    if (cluster.records.rack_of(end).empty() || (end != keeper && evidence.off.contains(end)))
+      continue;
+    std::string why = why_silence_matters(cluster, end, evidence);
+    if (why.empty() && !cluster.inventory.error(end).empty())
+      why = fmt::format("libvirt on {} does not answer", end);
+    if (!why.empty()) throw Error(Error::kConflict, "{} cannot be settled: {}", move.guest(), why);
+  }
+  if (keeper != move.source() && keeper != move.destination() &&
+      !cluster.inventory.listing(keeper).domains.contains(uuid)) {
+    throw Error(Error::kInvalid, "{} was moving from {} to {}; name one of those", move.guest(),
+                move.source(), move.destination());
+  }
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    const Listing& listing = cluster.inventory.listing(host);
+    if (host == keeper || !listing.domains.contains(uuid)) continue;
+    const bool runs = listing.has_process_of(uuid) &&
+                      !standstill_of(cluster.racks, move.domain().definition(), host);
+    if (!runs && std::ranges::count(listing.fences, uuid, &proto::Inventory::Fence::uuid) > 0)
+      continue;
+    throw Error(Error::kConflict, "{0} {1} on {2}; settle it on {2}, or first remove it there",
+                move.guest(), runs ? "runs" : "can be started", host);
+  }
+}
+
+}  // namespace
+
+Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const proto::GuestRecord& guest = existing(cluster.records, request.name());
+  const proto::LabelDomain labels = check_labels(guest, request);
+  const std::string host = guest.owner();
+  co_await call_host(cluster, host, labels);
+  // Drains go by the inventory, and the domain may have left that host unnoticed.
+  const auto is_applied = [&] { return has_labels(cluster.records.guest(request.name()), labels); };
+  if (!co_await cluster.term.until(is_applied, kHostTimeout)) {
+    throw Error(Error::kConflict,
+                "{} has not reported the labels of {}; see `gangway vm list`, and try again", host,
+                request.name());
+  }
+  api::VmList list;
+  *list.add_vms() = describe_guest(cluster, *cluster.records.guest(request.name()));
+  cluster.term.announce({.actor = actor,
+                         .kind = "label",
+                         .subject = request.name(),
+                         .text = print_json(to_json(request))});
+  co_await coordinator_.confirmed_reconciler();
+  co_return list;
+}
+
+Task<proto::SavedDomain> DomainApi::saved(std::string name) {
+  check_name("a guest", name);
+  const std::string key = ledger::saved_domain_key(name);
+  etcd::Outcome outcome =
+      co_await coordinator_.records().ledger.lineage.transact({.expect = {{key, 0}}});
+  const std::string& value = outcome.found[key].value;
+  if (value.empty()) {
+    throw Error(Error::kNotFound,
+                "no definition of a domain {} is saved; only a move saves one. `virsh dumpxml` "
+                "prints it on its host",
+                name);
+  }
+  proto::SavedDomain saved;
+  if (!net::parse_from_peer(value, saved))
+    throw Error(Error::kCorrupt, "the saved definition of {} is unreadable", name);
+  co_return saved;
+}
+
+Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const ledger::Ledger& ledger = cluster.ledger;
+  const std::string& name = request.name();
+  const std::string& keeper = request.host();
+  check_name("a guest", name);
+  if (!cluster.records.has_libvirt(keeper))
+    throw Error(Error::kNotFound, "there is no host {:.64} with libvirt", keeper);
+  if (!cluster.racks.live(keeper)) throw Error(Error::kConflict, "{} does not answer", keeper);
+  if (ledger::is_disputed(ledger))
+    throw Error(Error::kConflict, "hosts do not trust the store; see `gangway status`");
+  if (const proto::GuestRecord* guest = ledger.guests.find(name)) {
+    if (!guest->definition().has_libvirt())
+      throw Error(Error::kInvalid, "{} is not a libvirt domain", name);
+    throw Error(Error::kConflict, "{} is still moving; `gangway vm list` says what it waits for",
+                name);
+  }
+
+  std::vector<proto::MoveRecord> moves = unknown_moves(cluster, name);
+  const proto::MoveRecord last = moves.empty() ? last_move_of(ledger, name) : moves.back();
+  if (moves.empty() && last.domain().keeper() != keeper) {
+    check_may_overrule(cluster, last);
+    moves.push_back(last);
+  }
+  etcd::Transaction verdicts;
+  ledger.guests.expect(verdicts, name, 0);
+  Names ends{keeper, last.source(), last.destination()};
+  for (const proto::MoveRecord& move : moves) {
+    const std::string key = ledger::move_name(move.id());
+    ledger.moves.put(verdicts, key, ledger.moves.revision(key), ledger::awarded(move, keeper));
+    ends.insert({move.source(), move.destination()});
+  }
+  // A host that returns meanwhile registers its new boot before it reads a verdict.
+  for (const std::string& end : ends)
+    ledger.hosts.expect(verdicts, end, ledger.hosts.revision(end));
+  const SafetyEvidence evidence = co_await ask_libvirts(cluster, ends);
+  check_no_rival(cluster, last, keeper, evidence);
+  for (const proto::MoveRecord& move : moves) check_no_rival(cluster, move, keeper, evidence);
+  const Event event{actor, "settle", name, last.gang(), "is to stay on " + keeper};
+  if (!moves.empty() && !co_await cluster.term.write(std::move(verdicts), event))
+    throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
+
+  // The keeper may be undefining the domain at this moment, by the earlier verdict.
+  cluster.racks.request_reconcile(keeper, name);
+  if (!co_await cluster.term.until([&] { return !cluster.has_yet_to_settle(name, keeper); },
+                                   kHostTimeout)) {
+    throw Error(Error::kConflict, "{} has not settled {}; see its log, and try again", keeper,
+                name);
+  }
+  const Names only_keeper{keeper};
+  co_await cluster.inventory.look_at(only_keeper);
+  const std::string& uuid = last.domain().definition().libvirt().uuid();
+  api::SettledVm reply;
+  reply.set_uuid(uuid);
+  reply.set_active(cluster.inventory.listing(keeper).has_process_of(uuid));
+  if (cluster.inventory.listing(keeper).domains.contains(uuid) &&
+      !cluster.inventory.is_outdated_about(keeper, uuid)) {
+    co_return reply;
+  }
+  proto::DefineDomain definition;
+  *definition.mutable_definition() = last.domain().definition();
+  *definition.mutable_saved() = co_await saved(name);
+  co_await call_host(cluster, keeper, definition);
+  co_return reply;
+}
+
+}  // namespace gangway::control

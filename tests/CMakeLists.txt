@@ -76,7 +76,7 @@ foreach(program etcd_integration_test ledger_integration_test control_integratio
   target_compile_definitions(${program} PRIVATE TEST_SUPERVISOR="$<TARGET_FILE:test-supervisor>")
 endforeach()
 
-add_library(simulated_racks STATIC support/simulated_racks.cc)
+add_library(simulated_racks STATIC support/simulated_racks.cc support/simulated_racks_libvirt.cc)
 target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_racks PUBLIC gangway_ledger gangway_ca)
 target_precompile_headers(simulated_racks REUSE_FROM gangway_base)

@@ -1,6 +1,5 @@
 #include "support/simulated_racks.h"
 
-#include "ledger/rules/aliases.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway {
@@ -51,6 +50,7 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
   record.set_address("127.0.0.1:1");  // nothing listens there
   record.set_memory_bytes(racks_.at(record.rack()).host_memory);
   record.set_boot_id(hosts_.at(host).boot_id);
+  record.set_has_libvirt(hosts_.at(host).libvirt.has_value());
   record.set_answer_key(kAnswerKey);
   return record;
 }
@@ -96,14 +96,17 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       });
   network.router().on<proto::AskLibvirt>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LibvirtAnswers> {
-        if (!request.needs().empty()) co_await sleep(needs_take);
+        while (hold_needs && !request.needs().empty()) co_await sleep(kSlice);
         proto::LibvirtAnswers reply;
         for (const std::string& host : request.hosts()) {
           if (hosts_.at(host).away) continue;
+          if (request.list_domains() && libvirt(host).is_mute) continue;
           proto::LibvirtAnswer& answer = *reply.add_answers();
           answer.set_host(host);
           if (complete_answer) complete_answer(request, answer);
-          ledger::sign_answer(request, request, host, kAnswerKey, answer);
+          if (!request.list_domains()) continue;
+          *answer.mutable_inventory() = inventory_of(host);
+          ++libvirt(host).lists;
         }
         co_return reply;
       });
@@ -221,6 +224,10 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
   proto::RackReport report;
   report.set_term(1);
   report.set_hosts_complete(true);
+  for (const auto& name : rack.hosts) {
+    const uint64_t digest = inventory_of(name).digest();
+    rack.health_version += std::exchange(hosts_.at(name).reported_inventory, digest) != digest;
+  }
   const auto told = std::exchange(caller.state<std::optional<int>>(), rack.health_version);
   report.set_hosts_unchanged(told == rack.health_version);
   for (const auto& name : rack.hosts) {
@@ -228,6 +235,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
       continue;
     proto::HostHealth& health = *report.add_hosts();
     health.set_name(name);
+    health.set_inventory(hosts_.at(name).reported_inventory);
     health.set_incarnation(hosts_.at(name).incarnation);
     if (hosts_.at(name).slow) health.set_slow(proto::SLOW_LINK);
     health.set_disk_free_bytes(hosts_.at(name).disk_free);
@@ -295,11 +303,22 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   unexpected_ += std::ranges::none_of(to.sync_request.gangs(), is_ours);
   if (hold_orders) held_orders.push_back(order);
   while (hold_orders) co_await sleep(kSlice);
-  auto record = co_await change(order.source(), order.guest(), confirm());
-  if (!record || record->owner() != order.source()) co_return;
   ChangeGuest request;
+  proto::Inventory::Domain domain;
+  std::optional<GuestRecord> record;
+  if (order.uuid().empty()) {
+    record = co_await change(order.source(), order.guest(), confirm());
+    if (!record || record->owner() != order.source()) co_return;
+  } else {
+    if (!libvirt(order.source()).domains.contains(order.uuid())) co_return;
+    domain = libvirt(order.source()).domains.at(order.uuid());
+    (*request.mutable_open()->mutable_definition() = domain.definition()).set_name(order.guest());
+    proto::SavedDomain saved;
+    saved.set_persistent(true);
+    request.mutable_open()->set_saved(saved.SerializeAsString());
+  }
   request.mutable_open()->set_id(order.id());
-  request.mutable_open()->set_instance(record->instance());
+  request.mutable_open()->set_instance(record ? record->instance() : random_id());
   request.mutable_open()->set_gang(order.gang());
   request.mutable_open()->set_destination(order.destination());
   request.mutable_open()->set_term(order.term());
@@ -317,6 +336,8 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     request.mutable_abort()->set_id(order.id());
     request.mutable_abort()->set_abort_cause(abort_cause.value_or(proto::MoveRecord::FAULT));
     co_await change(order.source(), order.guest(), request);
+  } else if (domain.has_definition()) {
+    co_await hand_over_domain(order, domain);
   } else {
     request.mutable_hand_over()->set_id(order.id());
     request.mutable_hand_over()->set_boot_id(hosts_.at(order.destination()).boot_id);
@@ -373,6 +394,7 @@ Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
 }
 
 Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
+  if (hosts_.at(host).libvirt) co_await settle(host);
   if (guest.empty()) {
     const proto::HostAssignments assignments = co_await awake(host).ledger->assignments();
     for (const auto& duty : assignments.guests()) {
@@ -400,6 +422,8 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   const bool deleting = record->state() == GuestRecord::DELETING;
   request.mutable_report()->set_what(deleting ? ChangeGuest::Report::DELETED
                                               : ChangeGuest::Report::STARTED);
+  if (!deleting && fails_to_start && fails_to_start(host))
+    request.mutable_report()->set_what(ChangeGuest::Report::FAILED);
   request.mutable_report()->set_instance(record->instance());
   request.mutable_report()->set_boot_id(hosts_.at(host).boot_id);
   co_await change(host, guest, request);

@@ -27,6 +27,20 @@ class SimulatedRacks {
   // These two write straight to the store. Hosts are named RACK-h01, ..., and guests HOST-g01, ...
   Task<> add_rack(std::string rack, int hosts, uint64_t host_memory);
   Task<> add_guests(std::string rack, int per_host, uint64_t memory, std::string group = "");
+  // A host's libvirt, which a test may change at any time.
+  struct Libvirt {
+    std::map<std::string, proto::Inventory::Domain> domains;  // by UUID
+    std::vector<proto::Inventory::Fence> fences;
+    bool is_mute = false;  // it gives no list
+    size_t lists = 0;      // that it has given
+  };
+  Task<> add_libvirt(std::string host);
+  Libvirt& libvirt(const std::string& host) { return hosts_.at(host).libvirt.value(); }
+  // Returns its definition. Domains with the same number have the same UUID.
+  proto::GuestDefinition& start_domain(const std::string& host, const std::string& name,
+                                       uint64_t number, uint64_t memory);
+  static std::string uuid(uint64_t number);
+
   // Has each leader confirm its term with the ledger this often, as real ones do.
   void confirm_terms(Duration idle, Duration busy);
 
@@ -45,7 +59,9 @@ class SimulatedRacks {
   bool winding_down = false;         // sources say that they wait for the pages of their moves
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
-  Duration needs_take{};             // a libvirt needs so long to say that it could run any domain
+  bool hold_settling = false;        // the ends of domains' moves do nothing about their verdicts
+  std::function<bool(const std::string& host)> fails_to_start;  // any guest
+  bool hold_needs = false;  // no libvirt says whether it could run a domain
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
@@ -75,6 +91,8 @@ class SimulatedRacks {
     bool away = false;
     bool still_listed = false;
     bool slow = false;
+    std::optional<Libvirt> libvirt;
+    uint64_t reported_inventory = 0;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;
     std::unique_ptr<net::Network> network;
@@ -100,6 +118,9 @@ class SimulatedRacks {
   static absl::flat_hash_set<placement::Sample>& held_in(Rack& rack);
   proto::RackReport sync_rack(Rack& rack, const proto::SyncRack& request, net::Connection& caller);
   proto::SurveyReply survey(Rack& rack, const proto::Survey& request);
+  proto::Inventory inventory_of(const std::string& host) const;
+  Task<> hand_over_domain(proto::MoveOrder order, proto::Inventory::Domain domain);
+  Task<> settle(std::string host);
   void admit(Rack& rack);
   Task<> move(Rack& from, proto::MoveOrder order);
   Task<> transfer(Rack& from, Rack& to, proto::MoveOrder order);

@@ -69,9 +69,18 @@ bool UncommittedMoves::must_skip_check(const std::string& name, const proto::Gue
 
 // A destination that has rebooted says for itself what became of the domain.
 void UncommittedMoves::reconcile_domain(const std::string& name, const proto::GuestRecord& guest) {
-  if (ledger::is_on_probation(cluster_.ledger)) return;  // the right store may have a verdict
+  // The right store may have a verdict.
+  if (ledger::is_on_probation(cluster_.ledger) || !cluster_.is_polled()) return;
   const MoveRecord& move = guest.uncommitted().move();
   if (cluster_.fencing.is_known_off(guest.owner())) {
+    for (const std::string& host :
+         cluster_.inventory.hosts_with(guest.definition().libvirt().uuid())) {
+      if (host == move.source()) continue;
+      const std::string reason =
+          fmt::format("{} is off, and others have taken it to {}", guest.owner(), host);
+      return queue_.write(name,
+                          ledger::abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms()));
+    }
     const std::string text = fmt::format(
         "it went down with {} in its move, and is shut off on {}; start it there with `virsh "
         "start`",

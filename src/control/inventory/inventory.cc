@@ -45,6 +45,14 @@ Names Inventory::silent_hosts() const {
   return silent;
 }
 
+Names Inventory::hosts_with(const std::string& uuid) const {
+  Names names;
+  for (const auto& [name, host] : hosts_) {
+    if (host.listing.domains.contains(uuid)) names.insert(name);
+  }
+  return names;
+}
+
 Task<> Inventory::await_loaded() {
   co_await term_.until([this] { return is_loaded_; }, kLoadTimeout);
 }

@@ -5,6 +5,7 @@
 #include "control/requests/guest_state.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/uncommitted.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -49,6 +50,15 @@ bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& label
          (!labels.has_group() || has.group() == labels.group());
 }
 
+bool is_under_way(const Records& records, uint64_t move) {
+  const auto has_it = [&](const std::string& name) {
+    const proto::GuestRecord& guest = *records.guest(name);
+    return guest.move().id() == move || ledger::is_uncommitted(guest, move);
+  };
+  return std::ranges::any_of(records.moving(), has_it) ||
+         std::ranges::any_of(records.uncommitted(), has_it);
+}
+
 // The moves of this guest of which a host has a file, and the store no verdict for that host.
 std::vector<proto::MoveRecord> unknown_moves(const ClusterView& cluster, const std::string& guest) {
   std::vector<proto::MoveRecord> moves;
@@ -62,7 +72,9 @@ std::vector<proto::MoveRecord> unknown_moves(const ClusterView& cluster, const s
       }
       proto::MoveRecord move =
           value_at(cluster.ledger.moves.all(), ledger::move_name(fence.move())).record;
-      if (move.id() != 0 && move.guest() != guest) continue;  // the host has made the file up
+      // The host may have made the file up, with the id of another guest's move.
+      if ((move.id() != 0 && move.guest() != guest) || is_under_way(cluster.records, fence.move()))
+        continue;
       if (!move.has_domain()) {
         move.set_id(fence.move());
         move.set_guest(guest);
@@ -120,9 +132,9 @@ void check_no_rival(const ClusterView& cluster, const proto::MoveRecord& move,
     throw Error(Error::kInvalid, "{} was moving from {} to {}; name one of those", move.guest(),
                 move.source(), move.destination());
   }
-  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+  for (const std::string& host : cluster.inventory.hosts_with(uuid)) {
     const Listing& listing = cluster.inventory.listing(host);
-    if (host == keeper || !listing.domains.contains(uuid)) continue;
+    if (host == keeper) continue;
     const bool runs = listing.has_process_of(uuid) &&
                       !standstill_of(cluster.racks, move.domain().definition(), host);
     if (!runs && std::ranges::count(listing.fences, uuid, &proto::Inventory::Fence::uuid) > 0)

@@ -158,7 +158,9 @@ api::VmList describe_guests(const ClusterView& cluster) {
   const std::map<std::string, Names> doubled = cluster.inventory.doubled();
   for (const GuestRecord* guest : cluster.records.guests()) {
     api::Vm& vm = *list.add_vms() = describe_guest(cluster, *guest);
-    if (const auto trouble = troubles.extract(vm.name())) vm.set_last_error(trouble.mapped().text);
+    const auto trouble = troubles.extract(vm.name());
+    if (trouble && trouble.mapped().domain.libvirt().uuid() == vm.uuid())
+      vm.set_last_error(trouble.mapped().text);
     if (const Names& hosts = value_at(doubled, vm.name()); !hosts.empty()) {
       vm.set_last_error(fmt::format("it runs on both {}; stop one copy with `virsh destroy`",
                                     fmt::join(hosts, " and ")));

@@ -209,5 +209,21 @@ TEST_F(AcceptedStoreTest, AnAcceptanceThatWasInterruptedKeepsTheLatestMark) {
   });
 }
 
+TEST_F(AcceptedStoreTest, TheMovesOfDomainsInABackupAreDroppedWithoutAVerdict) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    for (const auto* host : {"r2-h01", "r3-h01"}) co_await racks_->add_libvirt(host);
+    racks_->start_domain("r3-h01", "web", 1, kGuest);
+    racks_->hold_syncs = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !coordinator().records().uncommitted().empty(); });
+    racks_->hold_orders = true;
+    co_await dispute("r9-h01", mark_at(9000));
+    co_await accept();
+    EXPECT_EQ(ledger().guests.find("web"), nullptr);
+    for (const auto& [name, move] : ledger().moves.all()) EXPECT_FALSE(move.record.has_domain());
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

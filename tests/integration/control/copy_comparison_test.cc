@@ -12,23 +12,9 @@ using testing::Not;
 
 class CopyComparisonTest : public CoordinatorTest {
  protected:
-  Task<> put(std::string key, std::string value) {
-    co_await store_.put(std::move(key), std::move(value));
-    co_await coordinator().catch_up();
-  }
-
-  Task<> put_domain(std::string name, std::string host) {
-    proto::GuestRecord record;
-    record.mutable_definition()->set_name(name);
-    record.mutable_definition()->set_memory_bytes(kGuest);
-    proto::LibvirtDomain& domain = *record.mutable_definition()->mutable_libvirt();
-    domain.set_uuid(name);
-    domain.set_name(name);
-    domain.add_needs("content local-1/2 /images/base.img");
-    record.set_state(proto::GuestRecord::RUNNING);
-    record.set_owner(host);
-    record.set_boot_id("boot");
-    co_await put(control_->ledger.guests.key(name), record.SerializeAsString());
+  void start_domain(const std::string& name, uint64_t number) {
+    proto::GuestDefinition& domain = racks_->start_domain("r3-h01", name, number, kGuest);
+    domain.mutable_libvirt()->add_needs("content local-1/2 /images/base.img");
   }
 
   // r3-h01 runs the domain `based`, and r2-h01 could run it.
@@ -40,22 +26,10 @@ class CopyComparisonTest : public CoordinatorTest {
         (*answer.mutable_lacks())[i] = answers_[kind];
         is_comparing_ = true;
       }
-      if (!asked.list_domains()) return;
-      for (const std::string& name : control_->ledger.guests_of(answer.host()))
-        answer.add_active(name);
     };
-    for (const auto* name : {"r2-h01", "r3-h01"}) {
-      proto::HostRecord host = *control_->ledger.hosts.find(name);
-      host.set_has_libvirt(true);
-      co_await put(control_->ledger.hosts.key(name), host.SerializeAsString());
-    }
-    co_await put_domain("based", "r3-h01");
-  }
-  void TearDown() override {
-    run([&]() -> Task<> {
-      if (racks_ != nullptr) racks_->complete_answer = nullptr;
-      co_return;
-    });
+    for (const auto* name : {"r2-h01", "r3-h01"}) co_await racks_->add_libvirt(name);
+    co_await coordinator().catch_up();
+    start_domain("based", 1);
   }
 
   Task<std::string> obstacles() {
@@ -101,19 +75,19 @@ TEST_F(CopyComparisonTest, AHostThatCannotReadItsCopyIsNamed) {
 TEST_F(CopyComparisonTest, ADomainThatLeavesDuringTheReadingIsNoObstacle) {
   test([&]() -> Task<> {
     co_await prepare();
-    co_await put_domain("other", "r3-h01");
+    start_domain("other", 2);
     answers_["duplicate"] = answers_["original"] = "?";
     TaskGroup leaving;
     leaving.start([&]() -> Task<> {
       co_await eventually([&] { return is_comparing_; });
-      co_await put_domain("other", "r3-h02");
+      racks_->libvirt("r3-h01").domains.erase(SimulatedRacks::uuid(2));
       answers_["duplicate"] = answers_["original"] = "=12";
     });
     std::string said;
     for (const Time deadline = now() + kTimeout; !is_comparing_ && now() < deadline;)
       said = co_await obstacles();
     co_await leaving.join();
-    EXPECT_THAT(said, Not(HasSubstr("has not been taken up")));
+    EXPECT_THAT(said, Not(HasSubstr("the domain other")));
   });
 }
 

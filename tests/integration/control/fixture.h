@@ -60,6 +60,8 @@ class CoordinatorTest : public testing::Test {
       co_await body();
       EXPECT_EQ(racks_->unexpected_moves(), 0);
       racks_->objection = nullptr;
+      racks_->complete_answer = nullptr;
+      racks_->fails_to_start = nullptr;
     });
   }
 
@@ -111,6 +113,19 @@ class CoordinatorTest : public testing::Test {
     request.add_places(place);
     request.set_cordoned(cordoned);
     return cluster_api().cordon(request, "ada");
+  }
+
+  Task<> confirm_off(const std::string& host) {
+    api::ConfirmOff request;
+    request.set_host(host);
+    return cluster_api().confirm_off(request, "ada");
+  }
+  Task<> go_away(std::string host) {
+    racks_->set_away(host, true);
+    for (;; co_await sleep(20ms)) {
+      const api::Status status = co_await cluster_api().status();
+      if (!std::ranges::find(status.hosts(), host, &api::HostStatus::name)->live()) co_return;
+    }
   }
 
   Task<api::Pruned> prune_all() {

@@ -19,19 +19,6 @@ class MissingAnswersTest : public CoordinatorTest {
   }
   Task<> damage(std::string key) { return put(std::move(key), "\xff\xff"); }
   ledger::Ledger& ledger() { return control_->ledger; }
-
-  // It is too large for any host, so it waits for good.
-  Task<> add_lost_domain(std::string name, std::string host) {
-    GuestRecord lost;
-    lost.mutable_definition()->set_name(name);
-    lost.mutable_definition()->set_memory_bytes(2 * kHost);
-    lost.mutable_definition()->mutable_libvirt()->set_uuid(name);
-    lost.mutable_definition()->mutable_libvirt()->set_lists_boot_needs(true);
-    lost.set_state(GuestRecord::STOPPED);
-    lost.set_owner(host);
-    lost.set_boot_id("boot");
-    co_await put(ledger().guests.key(name), lost.SerializeAsString());
-  }
 };
 
 TEST_F(MissingAnswersTest, AnUnreadableRecordOfTheCoordinatorIsReplaced) {
@@ -70,21 +57,10 @@ TEST_F(MissingAnswersTest, UnreadableSettingsRelaxNothing) {
     EXPECT_EQ(coordinator().reconciler()->cluster.settings.copies, 3);
     co_await eventually([&] { return settings.find(self) != nullptr; });
     EXPECT_EQ(coordinator().reconciler()->cluster.settings.copies, 3);
-    EXPECT_FALSE(coordinator().reconciler()->cluster.settings.restart_domains);
   });
 }
 
 // These records have never been readable, as for a coordinator that has started since the damage.
-TEST_F(MissingAnswersTest, SettingsThatWereNeverReadMayForbidRestarts) {
-  test([&]() -> Task<> {
-    co_await damage(coordinator().records().settings.key("other"));
-    co_await depose();
-    co_await add_lost_domain("web", "r3-h02");
-    co_await eventually([&] { return !guest("web").last_error().empty(); });
-    EXPECT_THAT(guest("web").last_error(), HasSubstr("settings/other"));
-  });
-}
-
 TEST_F(MissingAnswersTest, SettingsThatWereNeverReadMayWantEveryReplica) {
   test([&]() -> Task<> {
     co_await drain("r1-h01", "r2");
@@ -231,9 +207,7 @@ TEST_F(MissingAnswersTest, ADrainTakesInTheGuestsOfAHostWhoseRecordIsRepaired) {
 
 TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToBeOff) {
   test([&]() -> Task<> {
-    proto::HostRecord host = *ledger().hosts.find("r3-h01");
-    host.set_has_libvirt(true);
-    co_await put(ledger().hosts.key(host.name()), host.SerializeAsString());
+    co_await racks_->add_libvirt("r3-h01");
     racks_->set_away("r3-h01", true);
     co_await eventually(
         [&] { return coordinator().reconciler()->cluster.racks.unreachable("r3-h01"); });
@@ -243,25 +217,6 @@ TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToB
     off.set_host("r3-h01");
     co_await cluster_api().confirm_off(off, "ada");
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(), testing::IsEmpty());
-  });
-}
-
-// An answer takes longer than it lasts, so one of the two domains is always being asked about.
-TEST_F(MissingAnswersTest, QuestionsAboutLostDomainsDoNotKeepADrainFromBeginning) {
-  test([&]() -> Task<> {
-    racks_->needs_take = 12s;
-    proto::HostRecord host = *ledger().hosts.find("r3-h01");
-    host.set_has_libvirt(true);
-    co_await put(ledger().hosts.key(host.name()), host.SerializeAsString());
-    racks_->set_away("r3-h02", true);
-    api::ConfirmOff off;
-    off.set_host("r3-h02");
-    co_await cluster_api().confirm_off(off, "ada");
-    co_await add_lost_domain("first", "r3-h02");
-    co_await eventually([&] { return coordinator().reconciler()->cluster.libvirt.is_asking(); });
-    co_await sleep(100ms);  // so that the second is not part of the same question
-    co_await add_lost_domain("second", "r3-h02");
-    EXPECT_TRUE((co_await drain("r1-h01", "r2")).safe_to_switch_off());
   });
 }
 

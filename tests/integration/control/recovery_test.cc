@@ -1,25 +1,12 @@
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
 #include "fixture.h"
-#include "support/scratch.h"
 
 namespace gangway::control {
 namespace {
 
 class RecoveryTest : public CoordinatorTest {
  protected:
-  Task<> confirm_off(const std::string& host) {
-    api::ConfirmOff request;
-    request.set_host(host);
-    return cluster_api().confirm_off(request, "ada");
-  }
-  Task<> go_away(std::string host) {
-    racks_->set_away(host, true);
-    for (;; co_await sleep(20ms)) {
-      const api::Status status = co_await cluster_api().status();
-      if (!std::ranges::find(status.hosts(), host, &api::HostStatus::name)->live()) co_return;
-    }
-  }
   bool all_images_have_two_copies_without(const std::string& host) {
     const api::VmList list = guest_api().list_vms();
     return std::ranges::all_of(list.vms(), [&](const api::Vm& vm) {
@@ -29,7 +16,6 @@ class RecoveryTest : public CoordinatorTest {
 };
 
 TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
-  settings_.power_probe = {"true"};
   test([&]() -> Task<> {
     co_await go_away("r1-h02");
     co_await sleep(1s);
@@ -42,23 +28,39 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
   });
 }
 
-TEST_F(RecoveryTest, AProbeThatCannotSayOnProvesNothing) {
-  settings_.power_probe = {"sh", "-c", "exit 2"};
+TEST_F(RecoveryTest, AFencingScriptMayRepeatItsConfirmation) {
   test([&]() -> Task<> {
-    co_await go_away("r1-h02");
-    EXPECT_FALSE(co_await coordinator().reconciler()->cluster.is_off_now("r1-h02"));
-    EXPECT_EQ(control_->ledger.power.find("r1-h02"), nullptr);
-    EXPECT_EQ(guest("r1-h02-g01").epoch(), 1);
+    racks_->set_away("r2-h02", true);
+    for (int repeat = 0; repeat < 2; ++repeat) co_await confirm_off("r2-h02");
+    EXPECT_EQ(events("confirm-off"), 1);
   });
 }
 
-TEST_F(RecoveryTest, AConfirmationLapsesWhenTheProbeSaysOn) {
-  settings_.power_probe = {"true"};
+TEST_F(RecoveryTest, AConfirmationSaysNothingOfALaterBoot) {
   test([&]() -> Task<> {
+    co_await racks_->reboot("r2-h02");
     co_await go_away("r2-h02");
-    co_await confirm_off("r2-h02");
-    EXPECT_FALSE(co_await coordinator().reconciler()->cluster.is_off_now("r2-h02"));
-    EXPECT_TRUE(control_->ledger.power.find("r2-h02")->lapsed());
+    Fencing& fencing = coordinator().reconciler()->cluster.fencing;
+    co_await fencing.confirm_off("r2-h02", "boot", "ada");
+    EXPECT_FALSE(fencing.is_known_off("r2-h02"));
+  });
+}
+
+// The record names only the last four hosts that have failed, and the guest's own rack comes first.
+TEST_F(RecoveryTest, AStartIsTriedOnEveryHostBeforeAnyIsTriedAgain) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r4", 6, kHost);
+    co_await coordinator().catch_up();
+    api::CreateVms create;
+    create.add_vms()->set_host("r4-h02");
+    (*create.mutable_vms(0)->mutable_definition() = guest("r1-h01-g01").definition())
+        .set_name("web");
+    co_await guest_api().create_vms(create, "ada");
+    racks_->fails_to_start = [&](const std::string& host) { return host.starts_with("r4"); };
+    racks_->set_away("r4-h02", true);
+    co_await confirm_off("r4-h02");
+    co_await eventually([&] { return !guest("web").owner().starts_with("r4"); });
+    EXPECT_EQ(guest("web").epoch(), 1 + 5 + 1);
   });
 }
 
@@ -72,7 +74,7 @@ TEST_F(RecoveryTest, AConfirmationIsWithdrawnOnlyWhenTheHostItselfAnswers) {
     co_await sleep(1s);
     racks_->set_still_listed("r2-h02", false);
     co_await go_away("r2-h02");
-    EXPECT_TRUE(reconciler->cluster.is_known_off("r2-h02"));
+    EXPECT_TRUE(reconciler->cluster.fencing.is_known_off("r2-h02"));
 
     racks_->set_away("r2-h02", false);
     co_await eventually([&] { return control_->ledger.power.find("r2-h02") == nullptr; });
@@ -88,12 +90,13 @@ TEST_F(RecoveryTest, ALostGuestIsStoppedAtOnceAndOutlastsTheCoordinatorAndACordo
     co_await eventually([&] { return guests_in("r1-h02") == 0; });
     EXPECT_EQ((co_await cluster_api().status()).guests().at("stopped"), 4);
     const Reconciler& reconciler = *coordinator().reconciler();
-    EXPECT_EQ(choose_host(reconciler.cluster, reconciler.fencing, guest("r1-h02-g01"),
-                          ledger::Start::kReboot, {.has_waited = true}),
+    EXPECT_EQ(choose_host(reconciler.cluster, guest("r1-h02-g01"), ledger::Start::kReboot,
+                          {.has_waited = true}),
               "");
 
     co_await depose();
-    co_await eventually([&] { return coordinator().reconciler()->cluster.is_known_off("r1-h02"); });
+    co_await eventually(
+        [&] { return coordinator().reconciler()->cluster.fencing.is_known_off("r1-h02"); });
     co_await cordon("r2", false);
     co_await eventually([&] { return guests_in("r2") == 4; });
   });
@@ -147,15 +150,12 @@ TEST_F(RecoveryTest, ANewBootIdIsEvidence) {
   });
 }
 
-TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
-  // A probe that called the host off while it still answered would not be believed.
-  const Scratch off;
-  settings_.power_probe = {"sh", "-c", "test ! -e $0$1 || exit 2", off / ""};
+TEST_F(RecoveryTest, RestoresFromImagesAndCopiesThemAgain) {
   test([&]() -> Task<> {
     co_await drain("r1", "r2");
     const size_t lost = guests_in("r2-h02");
     co_await go_away("r2-h02");
-    off.write("r2-h02", "");
+    co_await confirm_off("r2-h02");
     co_await eventually([&] { return guests_in("r2-h01") + guests_in("r2-h03") == 12; });
     EXPECT_EQ(events("restored"), lost);
     EXPECT_EQ(events("rebooted"), 0);
@@ -169,8 +169,8 @@ TEST_F(RecoveryTest, ARestoreThatStaysInADrainedRackEntersNoCordonedPlace) {
     const std::string name = "r1-h01-g01";
     const auto choose = [&] {
       const Reconciler& reconciler = *coordinator().reconciler();
-      return choose_host(reconciler.cluster, reconciler.fencing, guest(name),
-                         ledger::Start::kRestore, {.own = false});
+      return choose_host(reconciler.cluster, guest(name), ledger::Start::kRestore,
+                         {.failed = {guest(name).owner()}});
     };
     const auto rack_chosen = [&] { return choose().substr(0, 2); };
     const Names hosts{"r2-h01", "r2-h02", "r2-h03"};

@@ -1,0 +1,331 @@
+// What the coordinator makes of the hosts' inventories, and of the moves that hosts leave open.
+#include <gmock/gmock.h>
+
+#include "control/controllers/record_gc.h"
+#include "control/reconciler.h"
+#include "control/requests/domain_api.h"
+#include "fixture.h"
+#include "ledger/rules/domains.h"
+
+namespace gangway::control {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// kSource runs the domain web, and kDestination is the one host of r2 that has libvirt.
+class DomainsTest : public CoordinatorTest {
+ protected:
+  inline static const std::string kSource = "r3-h02", kDestination = "r2-h02", kThird = "r1-h02";
+
+  void test(const std::function<Task<>()>& body) {
+    CoordinatorTest::test([&]() -> Task<> {
+      for (const auto* host : {&kSource, &kDestination, &kThird})
+        co_await racks_->add_libvirt(*host);
+      co_await coordinator().catch_up();
+      racks_->start_domain(kSource, "web", 1, kGuest);
+      co_await eventually(
+          [&] { return vm().host() == kSource && cluster().inventory.silent_hosts().empty(); });
+      co_await body();
+    });
+  }
+
+  ClusterView& cluster() { return coordinator().reconciler()->cluster; }
+  api::Vm vm(const std::string& name = "web") {
+    const api::VmList list = guest_api().list_vms();
+    const auto found = std::ranges::find(list.vms(), name, &api::Vm::name);
+    return found == list.vms().end() ? api::Vm() : *found;
+  }
+  Task<> look_at(std::string host) {
+    const Names hosts{host};
+    co_await cluster().inventory.look_at(hosts);
+  }
+  Task<api::SettledVm> settle_on(const std::string& host) {
+    api::SettleVm request;
+    request.set_name("web");
+    request.set_host(host);
+    co_return co_await DomainApi(coordinator()).settle(request, "ada");
+  }
+  Task<api::Drain> start_until_committed() {
+    racks_->hold_settling = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !cluster().records.unsettled_hosts().empty(); });
+    co_return started;
+  }
+  // Both ends have the domain shut off, and the file of a move of which the store has never heard.
+  Task<> fence_both_ends() {
+    proto::Inventory::Fence fence;
+    fence.set_move(77);
+    fence.set_guest("web");
+    fence.set_uuid(SimulatedRacks::uuid(1));
+    fence.set_source(kSource);
+    fence.set_destination(kDestination);
+    for (const auto* host : {&kSource, &kDestination}) {
+      racks_->start_domain(*host, "web", 1, kGuest);
+      racks_->libvirt(*host).domains[fence.uuid()].set_state(proto::Inventory::Domain::SHUT_OFF);
+      racks_->libvirt(*host).fences = {fence};
+      co_await look_at(*host);
+    }
+  }
+};
+
+TEST_F(DomainsTest, ADomainIsListedAndTakesRoomWithoutARecord) {
+  test([&]() -> Task<> {
+    EXPECT_EQ(control_->ledger.guests.find("web"), nullptr);
+    EXPECT_EQ(vm().state(), "running");
+    EXPECT_EQ(cluster().free_memory(kSource), kHost - kGuest);
+    EXPECT_EQ((co_await cluster_api().status()).guests().at("running"), 13);
+    racks_->libvirt(kSource).domains.clear();
+    co_await eventually([&] { return vm().name().empty(); });
+    EXPECT_EQ(cluster().free_memory(kSource), kHost);
+  });
+}
+
+TEST_F(DomainsTest, AMoveLeavesOnlyASavedDefinition) {
+  test([&]() -> Task<> {
+    DomainApi domains(coordinator());
+    EXPECT_EQ(co_await failure_of(domains.saved("web")), Error::kNotFound);
+    const api::Drain done = co_await drain("r3", "r2");
+    EXPECT_TRUE(done.safe_to_switch_off()) << done.not_safe_because();
+    EXPECT_EQ(done.savings().memory_bytes(), kGuest);
+    EXPECT_EQ(vm().host(), kDestination);
+    EXPECT_EQ(control_->ledger.guests.find("web"), nullptr);
+    EXPECT_EQ((co_await domains.saved("web")).author(), kSource);
+  });
+}
+
+TEST_F(DomainsTest, AfterACommitTheOldListsCountForNothing) {
+  test([&]() -> Task<> {
+    racks_->libvirt(kDestination).is_mute = true;
+    const api::Drain started = co_await start_until_committed();
+    for (int look = 0; look < 2; ++look) {  // the source still lists its paused copy
+      EXPECT_EQ(vm().host(), kDestination);
+      EXPECT_EQ(cluster().free_memory(kDestination), kHost - kGuest);
+      co_await look_at(kSource);
+    }
+    racks_->libvirt(kSource).domains.clear();
+    const proto::DrainRecord record = *control_->ledger.drains.find(started.id());
+    const SafetyEvidence evidence =
+        co_await ask_libvirts(cluster(), cluster().records.hosts_in(record));
+    EXPECT_THAT(why_not_safe(cluster(), record, evidence), HasSubstr("tidying up after web"));
+    racks_->hold_settling = false;  // only the coordinator's reminder makes them look again
+    const api::Drain done = co_await finish(started);
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(done.moves().guests(), 1);
+    EXPECT_EQ(control_->ledger.moves.all().size(), 1);
+  });
+}
+
+TEST_F(DomainsTest, ANewCoordinatorTakesNoHostForEmptyThatHasGivenNoList) {
+  test([&]() -> Task<> {
+    racks_->libvirt(kSource).is_mute = racks_->libvirt(kDestination).is_mute = true;
+    co_await depose();
+    const api::Drain started = co_await start(request("r3", "r2"));
+    const auto awaited = [&] {
+      return coordinator().reconciler()->progress(started.id()).waiting_for();
+    };
+    co_await eventually([&] { return awaited() == kSource + " to list its domains"; });
+    EXPECT_THAT(guest_api().list_vms().silent_hosts(), Contains(kSource));
+    racks_->libvirt(kSource).is_mute = false;
+    co_await eventually([&] { return awaited().starts_with("web: every host with memory"); });
+    racks_->libvirt(kDestination).is_mute = false;
+    EXPECT_EQ((co_await finish(started)).moves().committed(), 1);
+  });
+}
+
+TEST_F(DomainsTest, ARackIsSafeOnlyWhileItsHostsAnswerOrAreKnownToBeOff) {
+  test([&]() -> Task<> {
+    const api::Drain done = co_await drain("r3", "r2");
+    co_await go_away(kSource);
+    EXPECT_THAT((co_await finish(done)).not_safe_because(), HasSubstr("confirm-off " + kSource));
+    EXPECT_THAT(guest_api().list_vms().silent_hosts(), ElementsAre(kSource));
+    co_await confirm_off(kSource);
+    EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+  });
+}
+
+TEST_F(DomainsTest, NamesakesHaveUniqueNamesAndAllMove) {
+  test([&]() -> Task<> {
+    const std::string other =
+        ledger::unique_name(racks_->start_domain(kThird, "web", 2, kGuest).libvirt());
+    const std::string like_emulated =
+        ledger::unique_name(racks_->start_domain(kSource, "r1-h01-g01", 3, kGuest).libvirt());
+    co_await eventually(
+        [&] { return vm(other).host() == kThird && vm(like_emulated).host() == kSource; });
+    EXPECT_EQ(vm().name(), "");
+    EXPECT_EQ(vm("r1-h01-g01").kind(), "emulated");
+    EXPECT_EQ((co_await drain("r3", "r2")).moves().committed(), 2);
+    racks_->libvirt(kThird).domains.clear();
+    co_await eventually([&] { return vm().host() == kDestination; });
+  });
+}
+
+TEST_F(DomainsTest, NoOtherHostCanRenameOrHideADomainThatIsLeaving) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    for (const uint64_t number : {1, 2}) racks_->start_domain(kThird, "web", number, kGuest);
+    co_await look_at(kThird);
+    EXPECT_EQ(vm().host(), kSource);
+    racks_->hold_orders = false;
+    const api::Drain done = co_await finish(started);
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(done.moves().guests(), 1);
+    co_await eventually([&] { return !vm().last_error().empty(); });
+    EXPECT_THAT(vm().last_error(), HasSubstr("runs on both r1-h02 and r2-h02"));
+    EXPECT_THAT((co_await cluster_api().status()).doubled_guests(), ElementsAre("web"));
+  });
+}
+
+TEST_F(DomainsTest, AListThatIsMalformedOrTooLongIsAnObstacle) {
+  test([&]() -> Task<> {
+    racks_->start_domain(kSource, "huge", 2, uint64_t{1} << 63);
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                ElementsAre(HasSubstr("the domain huge")));
+    for (int i = 0; i < Listing::kMaxDomains; ++i)
+      racks_->start_domain(kSource, fmt::format("d{}", i), 3 + i, kGuest);
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                ElementsAre(HasSubstr("over 4096 domains")));
+    EXPECT_EQ(guests_in(kSource), 1);
+  });
+}
+
+TEST_F(DomainsTest, ADryRunDoesNotBlameADomainThatLeavesWhileHostsAnswer) {
+  test([&]() -> Task<> {
+    racks_->start_domain(kSource, "other", 2, kGuest);
+    racks_->hold_needs = true;
+    TaskGroup leaving;
+    racks_->complete_answer = [&](const proto::AskLibvirt& asked, proto::LibvirtAnswer&) {
+      if (!asked.list_unmovable()) return;
+      leaving.start([&]() -> Task<> {
+        racks_->libvirt(kSource).domains.erase(SimulatedRacks::uuid(2));
+        co_await look_at(kSource);
+        racks_->hold_needs = false;
+      });
+    };
+    const api::Plan plan = co_await drain_api().plan_drain(request("r3"));
+    co_await leaving.join();
+    EXPECT_THAT(plan.obstacles(), IsEmpty());
+    EXPECT_EQ(plan.moves_size(), 1);
+  });
+}
+
+TEST_F(DomainsTest, AWithdrawnOrderOpensNoMove) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !racks_->held_orders.empty(); });
+    const std::string move = ledger::move_name(racks_->held_orders[0].id());
+    co_await cordon(kDestination);
+    co_await eventually([&] { return control_->ledger.moves.find(move) != nullptr; });
+    racks_->hold_orders = false;
+    co_await cordon(kDestination, false);
+    co_await finish(started);
+    EXPECT_THAT(cluster().records.moves_of(started.id()), ElementsAre(testing::Ne(move)));
+  });
+}
+
+TEST_F(DomainsTest, ConfirmOffReturnsTheDomainOfALostWinner) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    co_await go_away(kDestination);
+    const auto has_command = HasSubstr("gangway host confirm-off " + kDestination);
+    EXPECT_THAT(vm().last_error(), has_command);
+    EXPECT_THAT(coordinator().reconciler()->progress(started.id()).stranded(),
+                ElementsAre(testing::Property(&api::Straggler::reason, has_command)));
+    co_await eventually([&] { return events("stranded") == 1; });
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
+    EXPECT_EQ(events("returned"), 1);
+
+    // The verdict outlasts its drain, for as long as the loser is off.
+    etcd::Transaction retirement;
+    auto& ledger = control_->ledger;
+    ledger.drains.erase(retirement, started.id(), ledger.drains.revision(started.id()));
+    ledger.retired.put(retirement, started.id(), 0, {});
+    EXPECT_TRUE(co_await cluster().term.write(retirement));
+    co_await gc_records(cluster());
+    co_await racks_->reboot(kDestination);
+    co_await eventually([&] { return cluster().records.unsettled_hosts().empty(); });
+    EXPECT_THAT(racks_->libvirt(kDestination).domains, IsEmpty());
+    co_await gc_records(cluster());
+    co_await eventually([&] { return cluster().records.moves_of(started.id()).empty(); });
+  });
+}
+
+TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await look_at(kThird);
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).stranded(), IsEmpty());
+    EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
+    EXPECT_EQ(vm().host(), kThird);
+  });
+}
+
+TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    co_await go_away(kSource);
+    co_await eventually([&] { return events("stranded") == 1; });
+    EXPECT_THAT(vm().last_error(), HasSubstr("gangway host confirm-off " + kSource));
+    EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);
+    EXPECT_EQ(events("settle"), 0);
+    co_await confirm_off(kSource);
+    EXPECT_EQ(vm().state(), "stopped");
+    EXPECT_THAT((co_await cluster_api().status()).unsettled_guests(), ElementsAre("web"));
+  });
+}
+
+TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
+  test([&]() -> Task<> {
+    co_await fence_both_ends();
+    EXPECT_THAT(vm().last_error(), HasSubstr("gangway vm settle web --on HOST"));
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                ElementsAre(HasSubstr("vm settle")));
+    EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kInvalid);
+    for (int repeat = 0; repeat < 2; ++repeat)
+      EXPECT_FALSE((co_await settle_on(kDestination)).active());
+    EXPECT_THAT(racks_->libvirt(kDestination).fences, IsEmpty());
+    EXPECT_EQ(racks_->libvirt(kDestination).domains.size(), 1);
+    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    EXPECT_EQ(events("settle"), 1);
+  });
+}
+
+TEST_F(DomainsTest, ADomainIsNotSettledAwayFromAHostThatRunsItOrCouldStartIt) {
+  test([&]() -> Task<> {
+    co_await fence_both_ends();
+    racks_->start_domain(kDestination, "web", 1, kGuest);
+    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
+    co_await fence_both_ends();
+    racks_->libvirt(kDestination).fences.clear();
+    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
+    EXPECT_THAT(control_->ledger.moves.all(), IsEmpty());
+  });
+}
+
+TEST_F(DomainsTest, OnlyLibvirtStartsOrStopsADomain) {
+  test([&]() -> Task<> {
+    api::VmNames names;
+    names.add_names("web");
+    EXPECT_EQ(co_await failure_of(guest_api().delete_vms(names, "ada")), Error::kConflict);
+    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
+    EXPECT_THAT([&] { guest_api().locate_image("web"); },
+                testing::ThrowsMessage<Error>(HasSubstr("virsh dump")));
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -1,0 +1,81 @@
+// The libvirts of the simulated racks, and their part in a domain's move.
+#include "ledger/rules/domain_moves.h"
+#include "support/simulated_racks.h"
+
+namespace gangway {
+
+using proto::ChangeGuest;
+
+std::string SimulatedRacks::uuid(uint64_t number) {
+  return fmt::format("00000000-0000-0000-0000-{:012x}", number);
+}
+
+Task<> SimulatedRacks::add_libvirt(std::string host) {
+  hosts_.at(host).libvirt.emplace();
+  etcd::Transaction transaction;
+  ledger_.hosts.overwrite(transaction, host, record_of(host));
+  co_await ledger_.etcd.transact(std::move(transaction), 60s);
+}
+
+proto::GuestDefinition& SimulatedRacks::start_domain(const std::string& host,
+                                                     const std::string& name, uint64_t number,
+                                                     uint64_t memory) {
+  proto::Inventory::Domain& domain = libvirt(host).domains[uuid(number)];
+  domain.set_state(proto::Inventory::Domain::ACTIVE);
+  proto::GuestDefinition& definition = *domain.mutable_definition();
+  definition.set_name(name);
+  definition.set_memory_bytes(memory_[name] = memory);
+  definition.mutable_libvirt()->set_name(name);
+  definition.mutable_libvirt()->set_uuid(uuid(number));
+  definition.mutable_libvirt()->set_digest(1);
+  return definition;
+}
+
+proto::Inventory SimulatedRacks::inventory_of(const std::string& host) const {
+  proto::Inventory inventory;
+  const std::optional<Libvirt>& libvirt = hosts_.at(host).libvirt;
+  if (!libvirt) return inventory;
+  for (const auto& [uuid, domain] : libvirt->domains) *inventory.add_domains() = domain;
+  inventory.mutable_fences()->Add(libvirt->fences.begin(), libvirt->fences.end());
+  inventory.set_digest(std::hash<std::string>()(inventory.SerializeAsString()) | 1);
+  return inventory;
+}
+
+Task<> SimulatedRacks::hand_over_domain(proto::MoveOrder order, proto::Inventory::Domain domain) {
+  const std::string boot_id = hosts_.at(order.destination()).boot_id;
+  libvirt(order.destination()).domains[order.uuid()] = domain;
+  ChangeGuest request;
+  request.mutable_hand_over()->set_id(order.id());
+  request.mutable_hand_over()->set_boot_id(boot_id);
+  request.mutable_hand_over()->mutable_image()->set_root(std::string(32, 'r'));
+  co_await change(order.destination(), order.guest(), request);
+  request.mutable_checked()->set_id(order.id());
+  request.mutable_checked()->set_check(proto::MoveRecord::CHECKED);
+  co_await change(order.source(), order.guest(), request);
+  while (hold_syncs) co_await sleep(10ms);
+  request.mutable_report()->set_what(ChangeGuest::Report::RESUMED);
+  request.mutable_report()->set_instance(order.id());
+  request.mutable_report()->set_boot_id(boot_id);
+  co_await change(order.destination(), order.guest(), request);
+}
+
+Task<> SimulatedRacks::settle(std::string host) {
+  const proto::HostAssignments assignments = co_await awake(host).ledger->assignments();
+  for (const auto& move : assignments.unsettled_moves()) {
+    ChangeGuest request;
+    request.mutable_confirm()->set_move(move.id());
+    const auto record = co_await change(host, move.guest(), request);
+    if (!record || hold_settling || hosts_.at(host).away) continue;
+    const ledger::Verdict verdict = ledger::verdict_of(record, host, MoveId{move.id()});
+    const std::string& uuid = record->definition().libvirt().uuid();
+    auto& domains = libvirt(host).domains;
+    if (verdict == ledger::Verdict::kLost) domains.erase(uuid);
+    if (verdict == ledger::Verdict::kWonShutOff && domains.contains(uuid))
+      domains[uuid].set_state(proto::Inventory::Domain::SHUT_OFF);
+    std::erase_if(libvirt(host).fences, [&](auto& fence) { return fence.move() == move.id(); });
+    request.mutable_settled()->set_move(move.id());
+    co_await change(host, move.guest(), request);
+  }
+}
+
+}  // namespace gangway

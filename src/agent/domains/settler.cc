@@ -37,9 +37,8 @@ Task<> Settler::gather_facts() {
 
   co_await parts_.guests.adopt_rest(domain_.uuid());
   instance_ = parts_.guests.domain(domain_.uuid());
-  // destroy() keeps libvirt from taking the guest's disks when it finds a held copy dead.
   if (instance_ && !instance_->vmm().is_alive() && instance_->vmm().is_held())
-    co_await parts_.guests.destroy(std::exchange(instance_, nullptr));
+    co_await tidy_dead_copy();
   const DomainHost::State state = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.state_of(domain_, directory_); });
   using enum DomainHost::Motion;
@@ -70,6 +69,18 @@ Task<> Settler::gather_facts() {
   const uint64_t bytes = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
   facts_.wants_autostart = bytes <= file_.guest().memory_bytes() + parts_.guests.room();
+}
+
+// For a held copy that has ended. destroy() keeps libvirt from taking the guest's disks.
+Task<> Settler::tidy_dead_copy() {
+  const bool was_spare = facts_.is_source && record_->owner() != file_.source();
+  if (was_spare && !instance_->retired()) {
+    parts_.notices.add(name_, "destroyed",
+                       fmt::format("its paused copy here has crashed or been destroyed. That has "
+                                   "not stopped the guest, which is on {} now",
+                                   record_->owner()));
+  }
+  co_await parts_.guests.destroy(std::exchange(instance_, nullptr));
 }
 
 Task<> Settler::take(MoveStep step) {

@@ -33,6 +33,7 @@ class Settler {
   using Report = proto::ChangeGuest::Report;
 
   Task<> gather_facts();
+  Task<> tidy_dead_copy();
   Task<> take(MoveStep step);
   Task<> resume();
   Task<> resume_arrival();

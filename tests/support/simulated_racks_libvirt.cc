@@ -11,7 +11,7 @@ std::string SimulatedRacks::uuid(uint64_t number) {
 }
 
 Task<> SimulatedRacks::add_libvirt(std::string host) {
-  hosts_.at(host).libvirt.emplace();
+  hosts_.at(host).libvirt = Libvirt();
   etcd::Transaction transaction;
   ledger_.hosts.overwrite(transaction, host, record_of(host));
   co_await ledger_.etcd.transact(std::move(transaction), 60s);

@@ -97,7 +97,7 @@ class Fleet(Hosts):
         """Ends the job that a dead daemon has left on its spare copy, so that only the latch stays."""
         domain = libvirt.open(self.uris[host]).lookupByName(name)
         folder = self.lab.layout.host(host).libvirt_run / "libvirt/gangway"
-        with open(folder / f"{domain.UUIDString()}.holder", "r+b", buffering=0) as fifo:
+        with open(folder / f"{domain.UUIDString()}.anchor", "r+b", buffering=0) as fifo:
             fifo.write(b"\n")
         wait_for(lambda: has_no_job(domain))
 

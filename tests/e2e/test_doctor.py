@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -11,7 +12,7 @@ from domains import Fleet
 from gangway_lab import processes
 from harness import BIN, needs_root, scenario, vms, wait_for
 from https import issue
-from virt import Hosts, cluster, incoming_qemus_held, linux, qemu_processes
+from virt import Hosts, cluster, incoming_qemus_held, linux, move_files, qemu_processes
 
 
 def doctor(lab, *arguments, status=0):
@@ -187,10 +188,11 @@ def test_a_trials_domain_is_not_said_to_be_kept_after_a_loss_of_power(lab):
             wait_for(lambda: not lab.vms())
         finally:
             trial.kill()
-    notes = lab.layout.host("r01-h01").libvirt / "etc/gangway"
     lab.command("undo")
-    wait_for(lambda: not list(notes.glob("????????-*-????????????")))
-    assert "start it with virsh" not in fleet.log("r01-h01")  # nothing is left to start
+    wait_for(lambda: not move_files(lab))
+    assert not re.search(
+        "virsh|vm settle", lab.gangway("events").stdout
+    )  # nothing is left to start
 
 
 @needs_root

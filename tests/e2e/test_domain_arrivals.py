@@ -14,7 +14,15 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from virt import Copy, has_loaded, holders, incoming_qemus_held, libvirtd_of, qemu_processes
+from virt import (
+    Copy,
+    has_loaded,
+    holders,
+    incoming_qemus_held,
+    is_held_on,
+    libvirtd_of,
+    qemu_processes,
+)
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -100,7 +108,7 @@ def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(l
     start(lab, fleet, "web")
     with drain_held(lab, "web", "paused") as (drain, qemu, destination):
         processes.send([qemu], signal.SIGSTOP)
-    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    wait_for(lambda: is_held_on(lab, destination))
     lab.command("strike", "pause", "store-quorum")
     processes.send([qemu], signal.SIGCONT)
     wait_for(lambda: has_loaded(qemu))
@@ -174,19 +182,3 @@ def test_a_disk_that_is_added_for_the_next_boot_keeps_the_domain_at_its_source(l
         domain.attachDeviceFlags(disk("/var/lib/extra.img"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     assert drain.wait(300) == 3
     wait_for(lambda: fleet.copies("web") == {SOURCE: Copy("running", True, True)})
-
-
-def test_a_domain_that_others_ran_while_its_daemon_was_down_does_not_go_back(lab):
-    fleet = Fleet(lab)
-    start(lab, fleet, "web")
-    with drain_held(lab, "web", "committed") as (drain, _, destination):
-        lab.command("strike", "kill", destination)
-        # As if the daemon had died just after Finish, and this resume were an administrator's.
-        note = lab.layout.host(destination).run_dir / "web.arrival"
-        instance, _, *times = note.read_text().split()
-        note.write_text(" ".join([instance, "0", *times]))
-    wait_for(lambda: fleet.copy(destination, "web").state == "running")
-    fleet.domain(destination, "web").destroy()
-    lab.command("undo", "kill")
-    drain.wait(300)
-    assert_is_shut_off_and_starts(fleet, "web")

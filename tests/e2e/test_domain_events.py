@@ -26,7 +26,7 @@ from last_rounds import (
     in_last_rounds,
     patient_fleet,
 )
-from virt import incoming_qemus_held, qemu_processes
+from virt import incoming_qemus_held, is_held_on, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -211,7 +211,7 @@ def test_a_suspended_domain_can_be_resized_after_an_abort_and_after_a_move(lab):
     ((arriving, there),) = (x for x in qemu_processes(lab, "web").items() if x[1] != SOURCE)
     os.kill(arriving, signal.SIGSTOP)
     breakpoints.release("web", "paused", None)
-    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")))
+    wait_for(lambda: is_held_on(lab, there))
     processes.kill([arriving])
     assert drain.wait(300) == 3
     assert "twice" in fleet.drain("r01", "--dry-run", status=3)
@@ -249,8 +249,7 @@ def test_a_pause_that_qemu_begins_while_a_round_is_stuck_is_ended(lab):
         time.sleep(1)  # or QEMU may be stopped before its stream has been read ahead
         os.kill(qemu, signal.SIGSTOP)
     # The source asks for the pause, and sends more rounds while it waits for QEMU.
-    holds = lab.layout.host(SOURCE).run_dir.glob
-    wait_for(lambda: list(holds("*/hold")) or guest.aborts(), 120)
+    wait_for(lambda: is_held_on(lab, SOURCE) or guest.aborts(), 120)
     lab.command("strike", "pause", destination)
     with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:
         memory.seek(max(processes.ram_blocks(qemu), key=len)[16 << 20])

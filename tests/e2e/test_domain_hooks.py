@@ -10,7 +10,7 @@ from domains import Fleet
 from gangway_lab import processes
 from harness import needs_root, wait_for
 from test_domain_arrivals import drain_held, start
-from virt import Copy, has_loaded, libvirtd_of
+from virt import Copy, has_loaded, is_held_on, libvirtd_of
 
 pytestmark = needs_root
 
@@ -95,7 +95,7 @@ def test_the_second_hook_does_not_say_moved_of_a_domain_that_goes_back(lab):
     start(lab, fleet, "web")
     with drain_held(lab, "web", "paused") as (drain, qemu, destination):
         processes.send([qemu], signal.SIGSTOP)
-    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    wait_for(lambda: is_held_on(lab, destination))
     lab.command("strike", "pause", "store-quorum")
     processes.send([qemu], signal.SIGCONT)
     wait_for(lambda: has_loaded(qemu))

@@ -13,7 +13,7 @@ from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, patient_fleet
 from test_domain_definitions import events, qcow2
-from virt import incoming_qemus_held, qemu_processes
+from virt import incoming_qemus_held, is_held_on, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -70,7 +70,7 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
     with drain_held(lab, "late", "paused") as drain:
         ((arriving, there),) = (x for x in qemu_processes(lab, "late").items() if x[1] != SOURCE)
         os.kill(arriving, signal.SIGSTOP)
-    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")), 120)
+    wait_for(lambda: is_held_on(lab, there), 120)
     replace(path)
     os.kill(arriving, signal.SIGCONT)
     assert drain.wait(300) == 0

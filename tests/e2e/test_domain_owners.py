@@ -18,7 +18,7 @@ from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.libvirt_host import QEMU_USER_ID
 from harness import needs_root, wait_for
-from virt import libvirtd_of, qemu_processes
+from virt import is_held_on, libvirtd_of, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -167,7 +167,7 @@ def test_the_sources_copy_dies_while_no_daemon_holds_a_lock(lab, setting):
     with guest.held("paused") as drain:
         arriving, there = guest.qemu(at_source=False)
         os.kill(arriving, signal.SIGSTOP)
-    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")))
+    wait_for(lambda: is_held_on(lab, there))
     processes.kill([arriving])
 
     wait_for(lambda: resumed.caught_on("web", "resumed"))

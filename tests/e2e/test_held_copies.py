@@ -16,6 +16,7 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, scenario, vms, wait_for
+from libvirt_relay import RESUME, relay_calls
 from test_commands import ask
 from test_domain_arrivals import (
     SOURCE,
@@ -27,7 +28,7 @@ from test_domain_arrivals import (
     moves,
     start,
 )
-from virt import Copy, Hosts, has_loaded, has_no_job, holders, qemu_processes
+from virt import Copy, Hosts, holders, is_held_on, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -65,7 +66,7 @@ def root_arrived(lab, name, in_pause=lambda destination: None):
     with drain_held(lab, name, "paused") as (drain, qemu, destination):
         processes.send([qemu], signal.SIGSTOP)
         in_pause(destination)
-    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    wait_for(lambda: is_held_on(lab, destination))
     yield drain, qemu, destination
     processes.send([qemu], signal.SIGCONT)
 
@@ -84,19 +85,23 @@ def emulated_guest_paused(lab, name):
 
 
 def kill_daemon_after_finish(lab, fleet, name, in_pause=lambda destination: None):
-    """The daemon next writes its note of the arrival, and a FIFO in the draft's place stops it."""
+    """Its call to resume the domain never reaches libvirtd."""
+    resumes = threading.Event()
+
+    def lose_first_resume(procedure, call):
+        if procedure != RESUME or resumes.is_set():
+            return call
+        resumes.set()
+        return b""
+
+    for host in fleet.uris.keys() - {SOURCE}:
+        relay_calls(lab, fleet, host, lose_first_resume)
     with root_arrived(lab, name, in_pause) as (drain, qemu, destination):
-        draft = lab.layout.host(destination).run_dir / f"{name}.arrival.new"
-        os.mkfifo(draft)
-    finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
-    wait_for(lambda: has_loaded(qemu) and fleet.domain(destination, name).state() == finished)
-    wait_for(lambda: has_no_job(fleet.domain(destination, name)))
-    # Before that note it writes how long the processors have run, if the kernel tells that.
-    notes = lab.layout.host(destination).libvirt_run / "libvirt/gangway"
-    note = notes / f"{fleet.domain(destination, name).UUIDString()}.finish"
-    wait_for(lambda: note.exists() or not os.path.exists("/proc/self/schedstat"))
+        pass
+    assert resumes.wait(120)
     lab.command("strike", "kill", destination)
-    draft.unlink()
+    finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
+    assert fleet.domain(destination, name).state() == finished
     return drain, qemu, destination
 
 
@@ -205,6 +210,17 @@ def test_a_quiet_stop_ends_though_run_dir_was_emptied(lab):
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     assert list(fleet.copies("web").values()) == [RUNNING]
+
+
+def test_a_domain_that_others_ran_while_its_daemon_was_down_does_not_go_back(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    drain, _, destination = kill_daemon_after_finish(lab, fleet, "web")
+    fleet.domain(destination, "web").resume()
+    fleet.domain(destination, "web").destroy()
+    lab.command("undo", "kill")
+    drain.wait(300)
+    assert_is_shut_off_and_starts(fleet, "web")
 
 
 def test_a_domain_that_others_ran_does_not_go_back_though_libvirtd_missed_its_end(lab):

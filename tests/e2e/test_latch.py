@@ -4,8 +4,6 @@ import contextlib
 import os
 import re
 import shutil
-import socket
-import struct
 import subprocess
 import threading
 import time
@@ -17,6 +15,7 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
+from libvirt_relay import CONFIRM, LIST, LOOK_UP, relay_calls
 from test_domain_arrivals import (
     SOURCE,
     boots,
@@ -35,46 +34,9 @@ from test_held_copies import (
     with_disk,
 )
 from test_wrong_store import CONTROL, await_marks, disputing, status
-from virt import libvirtd_of, qemu_processes
+from virt import MOVES, libvirtd_of, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
-
-CALL_WITH_FDS = 4  # a type of libvirt's messages
-LOOK_UP, LIST, CONFIRM = 24, 273, 307  # some of its procedures
-
-
-def relay_calls(lab, fleet, change):
-    """Each call of the source's daemon passes through change(procedure, message), which may wait."""
-
-    def calls(client, real):
-        with contextlib.suppress(OSError), real:
-            while head := client.recv(28, socket.MSG_WAITALL):
-                length, _, _, procedure, kind = struct.unpack_from(">5I", head)
-                body = client.recv(length - 28, socket.MSG_WAITALL) if length > 28 else b""
-                real.sendall(change(procedure, head + body))
-                for _ in range(struct.unpack_from(">I", body)[0] if kind == CALL_WITH_FDS else 0):
-                    byte, descriptors, *_ = socket.recv_fds(client, 1, 1)
-                    socket.send_fds(real, [byte], descriptors)
-                    os.close(*descriptors)
-            real.shutdown(socket.SHUT_RDWR)
-
-    def replies(client, real):
-        with contextlib.suppress(OSError):
-            while data := real.recv(1 << 16):
-                client.sendall(data)
-            client.shutdown(socket.SHUT_RDWR)
-
-    def accept():
-        while True:
-            client, real = listener.accept()[0], socket.socket(socket.AF_UNIX)
-            real.connect(fleet.uris[SOURCE].partition("socket=")[2])
-            for side in (calls, replies):
-                threading.Thread(target=side, args=(client, real), daemon=True).start()
-
-    path = lab.layout.host(SOURCE).libvirt_run / "relay"
-    listener = socket.create_server(str(path), family=socket.AF_UNIX)
-    threading.Thread(target=accept, daemon=True).start()
-    fleet.configure([SOURCE], "guests", libvirt_uri="qemu+unix:///system?socket=/run/relay")
 
 
 def has_latch(qemu):
@@ -87,7 +49,7 @@ def has_latch(qemu):
 
 def test_a_domain_whose_latch_is_refused_stays_and_runs(lab):
     fleet = Fleet(lab)
-    relay_calls(lab, fleet, lambda _, call: call.replace(b"dump-guest-", b"deny-guest-"))
+    relay_calls(lab, fleet, SOURCE, lambda _, call: call.replace(b"dump-guest-", b"deny-guest-"))
     start(lab, fleet, "web")
     lab.start_drain("r01")
     wait_for(lambda: "aborted: " in fleet.log(SOURCE) or "moved to" in fleet.log(SOURCE))
@@ -108,7 +70,7 @@ def test_a_latch_that_libvirtd_begins_too_late_is_not_left_behind(lab):
             wakes.wait()
         return call
 
-    relay_calls(lab, fleet, hang)
+    relay_calls(lab, fleet, SOURCE, hang)
     start(lab, fleet, "web")
     (qemu,) = qemu_processes(lab, "web")
     breakpoints = Breakpoints(lab.layout)
@@ -193,7 +155,7 @@ def test_a_spare_copy_is_not_destroyed_because_its_confirm_is_late(lab):
             wakes.wait()
         return call
 
-    relay_calls(lab, fleet, hang)
+    relay_calls(lab, fleet, SOURCE, hang)
     lab.layout.guests.mkdir(exist_ok=True)
     (volume := lab.layout.guests / "volume").write_bytes(bytes(1 << 20))
     fleet.start(SOURCE, "db", devices=disk(volume))
@@ -224,7 +186,7 @@ def test_a_source_stays_safe_while_it_looks_for_what_has_gone(lab, confirm_is_la
             return b""
         return call
 
-    relay_calls(lab, fleet, delay)
+    relay_calls(lab, fleet, SOURCE, delay)
     lab.layout.guests.mkdir(exist_ok=True)
     (volume := lab.layout.guests / "volume").write_bytes(bytes(1 << 20))
     uuid = fleet.start(SOURCE, "db", devices=disk(volume)).UUIDString()
@@ -233,7 +195,7 @@ def test_a_source_stays_safe_while_it_looks_for_what_has_gone(lab, confirm_is_la
     wait_for(lambda: not confirm_is_late or "another migration job" in fleet.log(SOURCE))
     wakes.set()
     assert drain.wait(300) == 0
-    note = lab.layout.host(SOURCE).libvirt / "etc/gangway" / uuid
+    note = lab.layout.host(SOURCE).libvirt / MOVES / uuid
     wait_for(lambda: lab.gangway("drains", "watch") and not note.exists())
 
 

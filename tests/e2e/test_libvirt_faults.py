@@ -23,6 +23,7 @@ from virt import (
     cluster,
     has_loaded,
     incoming_qemus_held,
+    is_held_on,
     linux,
     move_files,
     qemu_processes,
@@ -123,7 +124,7 @@ class Move:
             processes.send([pid], signal.SIGSTOP)
         try:
             # The destination notes its hold once it has the root and the device state.
-            wait_for(lambda: list(self._lab.layout.host(host).run_dir.glob("*/hold")))
+            wait_for(lambda: is_held_on(self._lab, host))
             yield
         finally:
             processes.send([pid], signal.SIGCONT)

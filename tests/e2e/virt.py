@@ -16,7 +16,7 @@ from harness import scenario, wait_for
 libvirt.registerErrorHandler(lambda *_: None, None)  # or it prints each error that it raises
 
 FENCED = "Gangway"  # in the error of a start that a move file prevents
-MOVES = "etc/gangway-moves"
+MOVES = "etc/gangway/moves"
 
 
 def linux(role, name="linux", memory="192MiB", **keys):
@@ -103,9 +103,14 @@ def has_no_job(domain):
     return False
 
 
+def is_held_on(lab, host):
+    """Whether its daemon has noted that it keeps a copy paused."""
+    return any(lab.layout.host(host).libvirt_run.glob("libvirt/gangway/*/hold"))
+
+
 def holders(lab):
     everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
-    return {pid for pid in everything if "gangway-holder" in processes.arguments(pid)}
+    return {pid for pid in everything if "gangway-anchor" in processes.arguments(pid)}
 
 
 def libvirtd_of(lab, host):

@@ -126,7 +126,9 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   if (!is_ready || source->has_state())
     throw Error(Error::kConflict, "the guest is not ready for a move");
   source->state<MoveId>() = MoveId(request.id());
-  const auto record = co_await host_.ledger.confirm(request.guest());
+  proto::ChangeGuest confirm = ledger::confirm_request(request.guest(), MoveId{request.id()});
+  confirm.mutable_confirm()->set_has_begun(true);
+  const auto record = co_await host_.ledger.ask(confirm);
   if (!record || !record->has_move() || record->move().id() != request.id() ||
       record->move().destination() != host_.member.name() ||
       record->owner() != source->peer().name) {

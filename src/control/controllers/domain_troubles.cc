@@ -16,6 +16,14 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
   const std::string& other = keeper == move.source() ? move.destination() : move.source();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
   trouble.is_down = cluster.fencing.is_known_off(keeper);
+  if (!move.domain().source_is_fenced()) {
+    trouble.text = fmt::format(
+        "{0} has it, and fell silent as its move began or ended; if {0} is gone for good, define "
+        "it "
+        "elsewhere from `gangway vm definition {1}`",
+        keeper, move.guest());
+    return trouble;
+  }
   trouble.text =
       trouble.is_down
           ? fmt::format(

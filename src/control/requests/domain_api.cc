@@ -104,10 +104,11 @@ const proto::MoveRecord& last_move_of(const ledger::Ledger& ledger, const std::s
               guest);
 }
 
-// A verdict stands, unless its keeper went down before it had settled.
+// A verdict stands, unless its keeper went down with its move file. Without that file, it would
+// start the domain when it returns.
 void check_may_overrule(const ClusterView& cluster, const proto::MoveRecord& move) {
   const std::string& keeper = move.domain().keeper();
-  if (!has(move.domain().unsettled(), keeper) || cluster.racks.live(keeper)) {
+  if (!move.domain().source_is_fenced() || cluster.racks.live(keeper)) {
     throw Error(Error::kConflict,
                 "the last move of {} has left it with {}; if that host is gone, see `gangway vm "
                 "definition --help`",

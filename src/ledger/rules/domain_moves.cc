@@ -33,12 +33,22 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
   return record;
 }
 
-DomainAnswer answer_with(const Effect& effect, const GuestRecord& before,
-                         const RequestContext& in) {
-  DomainAnswer answer{.effect = with_verdict(effect)};
-  answer.record = answer.effect.remove ? record_for(in.caller, *answer.effect.move)
-                                       : effect.guest.value_or(before);
-  return answer;
+// A source that learns that it has won may remove its move file at any moment.
+DomainAnswer show_verdict(Effect effect, const MoveRecord& move, const std::string& host) {
+  if (host == move.source() && move.domain().source_is_fenced())
+    effect.move.emplace(move).mutable_domain()->clear_source_is_fenced();
+  return {std::move(effect), record_for(host, move)};
+}
+
+DomainAnswer change_move(GuestRecord guest, const ChangeGuest& change, const RequestContext& in) {
+  if (change.confirm().has_begun() && in.caller == guest.move().destination() &&
+      !guest.move().has_begun()) {
+    guest.mutable_move()->set_has_begun(true);
+    return {{.guest = guest}, guest};
+  }
+  const Effect effect = with_verdict(apply(guest, change, in));
+  if (effect.remove) return show_verdict(effect, *effect.move, in.caller);
+  return {effect, effect.guest.value_or(guest)};
 }
 
 DomainAnswer settle(MoveRecord move, const std::string& host) {
@@ -46,6 +56,7 @@ DomainAnswer settle(MoveRecord move, const std::string& host) {
   const auto found = std::ranges::find(unsettled, host);
   if (found == unsettled.end()) return {};
   unsettled.erase(found);
+  if (host == move.source()) move.mutable_domain()->clear_source_is_fenced();
   return {.effect = {.move = std::move(move)}};
 }
 
@@ -110,7 +121,7 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
                                             const ChangeGuest& change, const RequestContext& in) {
   if (decided != nullptr && decided->has_domain()) {
     if (change.has_settled()) return settle(*decided, in.caller);
-    return DomainAnswer{.record = record_for(in.caller, *decided)};
+    return show_verdict({}, *decided, in.caller);
   }
   const bool is_domain = guest != nullptr && guest->definition().has_libvirt();
   if (!is_domain && !change.open().has_definition()) return std::nullopt;
@@ -118,14 +129,15 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
   const uint64_t move = move_named_by(change);
   const bool is_moving = guest->has_move() || guest->has_uncommitted();
   if (move != 0 ? !is_record_of(*guest, move) : !is_moving) return DomainAnswer();
-  return answer_with(apply(*guest, change, in), *guest, in);
+  return change_move(*guest, change, in);
 }
 
 Effect with_verdict(Effect effect) {
   if (!effect.guest || !effect.move || !effect.guest->definition().has_libvirt()) return effect;
   const GuestRecord& guest = *effect.guest;
   proto::Verdict& verdict = *effect.move->mutable_domain();
-  verdict.Clear();
+  verdict.clear_unsettled();
+  if (guest.owner() != effect.move->source() || guest.has_move()) verdict.clear_source_is_fenced();
   *verdict.mutable_definition() = guest.definition();
   proto::LibvirtDomain& domain = *verdict.mutable_definition()->mutable_libvirt();
   domain.Clear();
@@ -143,6 +155,7 @@ MoveRecord awarded(MoveRecord move, const std::string& keeper, bool may_run) {
   proto::Verdict& verdict = *move.mutable_domain();
   verdict.set_keeper(keeper);
   verdict.set_is_shut_off(!may_run);
+  verdict.clear_source_is_fenced();
   verdict.clear_unsettled();
   verdict.add_unsettled(move.source());
   verdict.add_unsettled(move.destination());

@@ -109,6 +109,18 @@ TEST_F(DomainMove, KeepsItsVerdictForAnAbsentEndWhileTheDomainMovesAgain) {
   EXPECT_EQ(told("a"), Verdict::kUnknown) << "a restored disk must not win again";
 }
 
+TEST_F(DomainMove, CountsItsSourceAsFencedOnlyWhileThatCertainlyHasItsMoveFile) {
+  by("a", open("id: 3"));
+  by("b", "abort { id: 3 }");
+  EXPECT_FALSE(moves_[3].domain().source_is_fenced());
+  by("a", open());
+  by("b", "confirm { move: 2 has_begun: true }");
+  by("b", "abort { id: 2 }");
+  EXPECT_TRUE(moves_[2].domain().source_is_fenced());
+  EXPECT_EQ(told("a"), Verdict::kWon);
+  EXPECT_FALSE(moves_[2].domain().source_is_fenced());
+}
+
 TEST_F(DomainMove, IsNotChangedByLateMessages) {
   by("a", open());
   by("b", "abort { id: 2 }");

@@ -2,7 +2,7 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab lab/kvm/run tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
@@ -10,6 +10,8 @@ END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
+# CI runs two makes at once, and ninja has no lock of its own.
+CMAKE_BUILD = flock $(BUILD) cmake --build $(BUILD)
 # Each names its report after the target that runs it. Most of ctest's time is spent waiting.
 CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) + 1))
 # With loadgroup the tests are handed out singly, so that no lab is left with a queue of long ones.
@@ -17,10 +19,10 @@ PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) -
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long known-issues test-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
 
 build: configure
-	cmake --build $(BUILD)
+	$(CMAKE_BUILD)
 
 configure:
 	@tools/install-packages build
@@ -31,11 +33,11 @@ demo: build
 
 linux-guest: build
 	@tools/install-packages qemu
-	cmake --build $(BUILD) --target linux-guest
+	$(CMAKE_BUILD) --target linux-guest
 
 kvm-host: linux-guest
 	@tools/install-packages kvm
-	cmake --build $(BUILD) --target kvm-host
+	$(CMAKE_BUILD) --target kvm-host
 
 demo-libvirt: linux-guest
 	$$([ $$(id -u) = 0 ] || echo sudo) $(BUILD)/bin/gangway-lab run scenarios/demo-libvirt.toml
@@ -46,7 +48,7 @@ package: build
 
 # The tests that need no etcd, no QEMU and no lab, for use while editing.
 check: configure
-	cmake --build $(BUILD) --target quick-tests
+	$(CMAKE_BUILD) --target quick-tests
 	ctest --test-dir $(BUILD) --output-on-failure --progress --label-regex quick \
 	  --exclude-regex EveryInterleaving -j $$(nproc)
 
@@ -65,13 +67,18 @@ test-long:
 
 test-programs: configure
 	@tools/install-packages test qemu
-	cmake --build $(BUILD) --target all linux-guest test-programs
+	$(CMAKE_BUILD) --target all linux-guest test-programs
+
+# All that CI runs, in one build, which keeps every core busy to its end.
+all-programs: configure
+	@tools/install-packages test qemu kvm tidy
+	$(CMAKE_BUILD) --target all linux-guest kvm-host tests
 
 unit: test-programs
 	$(CTEST) --label-exclude long
 
 unit-long: test-programs
-	cmake --build $(BUILD) --target tests
+	$(CMAKE_BUILD) --target tests
 	$(CTEST) --label-regex long
 
 end-to-end: kvm-host
@@ -80,16 +87,20 @@ end-to-end: kvm-host
 
 end-to-end-long: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -m 'long and not known_issue'
+	$(PYTEST) -m 'long and not (known_issue or slow)'
 
-# The tests that are expected to fail. Each shows one of the README's known issues. They mostly wait, so more run at once.
+# The tests that are expected to fail. Each shows one of the README's known issues.
 known-issues: test-programs kvm-host
-	$(PYTEST) -m known_issue -n $$((2 * $(LABS))) -rX
+	$(PYTEST) -m 'known_issue and not slow' -rX
+
+# What is too long for CI. `make campaigns SEED=7 ONLY="promises year"` chooses.
+campaigns: all-programs
+	GANGWAY_BIN=$(abspath $(BUILD))/bin LABS=$(LABS) SEED=$(SEED) tests/campaigns $(ONLY)
 
 # Each fuzzer for five minutes.
 fuzz: configure
 	@tools/install-packages test
-	cmake --build $(BUILD) --target fuzz
+	$(CMAKE_BUILD) --target fuzz
 
 sanitize:
 	@tools/install-packages build test qemu
@@ -103,6 +114,7 @@ lint: build
 	@for each in tests/planted/*.patch bench/variants/*.patch; do patch -sp1 -F0 --dry-run <$$each || exit; done
 	black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)
+	tools/check-types
 
 tidy: build
 	@tools/install-packages tidy

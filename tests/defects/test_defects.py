@@ -23,10 +23,8 @@ def as_case(script):
     # after a change to how a domain arrives. See journal/bugs/spare-copy-takes-the-guests-disks.md.
     if "from machines import" in text and not os.environ.get("GANGWAY_STOCK_HOSTS"):
         marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
-    # GANGWAY_SLOW_SCRIPTS adds the scripts that are too long for CI, which is why it is off; the
-    # gain was not measured. Set it before a release. Each script has its entry in journal/bugs.
-    if re.search("^# Slow:", text, re.MULTILINE) and not os.environ.get("GANGWAY_SLOW_SCRIPTS"):
-        marks.append(pytest.mark.skip(reason="set GANGWAY_SLOW_SCRIPTS=1 to run it"))
+    if re.search("^# Slow:", text, re.MULTILINE):
+        marks.append(pytest.mark.slow)
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
 
 
@@ -39,7 +37,7 @@ def test_defect_is_gone(script, tmp_path):
     # A pipe would stay open for as long as any process of the script's lab lives.
     with log.open("w") as out:
         child = subprocess.Popen(
-            # A shell's background job, such as CI's run of the known issues, ignores SIGINT.
+            # A shell's background job ignores SIGINT.
             ["env", "--default-signal=INT", HERE / "run", script],
             cwd=HERE.parents[1],
             stdin=subprocess.DEVNULL,

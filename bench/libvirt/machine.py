@@ -7,6 +7,8 @@ from pathlib import Path
 
 import numpy
 
+from processors import GuestProcessors
+
 _PERIOD = 0.05  # seconds
 _CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
@@ -36,8 +38,19 @@ class Watch:
         self._thread.join()
 
     def _sample(self):
+        guests = GuestProcessors()
         while not self._over.wait(_PERIOD):
-            self._samples[time.monotonic_ns()] = _counters()
+            if len(self._samples) % 5 == 0:
+                guests.find_new()
+            own = {"guests": guests.seconds(), "watching": time.thread_time()}
+            self._samples[time.monotonic_ns()] = _counters() | own
+
+    def figures(self, begin_ns: int, end_ns: int) -> dict[str, object]:
+        """What a run's report gets. The CPU time is the drain's only on an idle machine."""
+        rates = self.rates(begin_ns, end_ns)
+        busy = sum(rates[state] for state in ("user", "nice", "system", "irq", "softirq"))
+        cores = busy - rates["guests"] - rates["watching"]
+        return {"machine": rates, "all_cpu_seconds": cores * (end_ns - begin_ns) / 1e9}
 
     def rates(self, begin_ns, end_ns):
         """Each counter's growth a second between two times: so cores, for the processors' states."""

@@ -18,13 +18,14 @@ from gangway_lab.network import MTU
 class Settings:
     at_once: int
     channels: int
-    level: int  # of zstd
+    level: int  # of zstd; 0 for no compression
 
     def arguments(self, name, address):
+        zstd = ("--compressed", "--comp-methods", "zstd", "--comp-zstd-level", self.level)
         return [
             *"migrate --live --p2p --persistent --undefinesource --tls --parallel".split(),
-            *("--parallel-connections", self.channels, "--compressed", "--comp-methods", "zstd"),
-            *("--comp-zstd-level", self.level, "--migrateuri", f"tcp://{address}", name),
+            *("--parallel-connections", self.channels, *(zstd if self.level else ())),
+            *("--migrateuri", f"tcp://{address}", name),
             f"qemu+tls://{address}:{libvirt_host.TLS_PORT}/system?pkipath={libvirt_host.PKI}",
         ]
 
@@ -66,7 +67,7 @@ class Fleet:
 
     def drain(self, settings):
         """Moves every guest to the other rack, and returns figures as the lab's report has them."""
-        cluster, guests = self._cluster, self._guests
+        cluster, guests = self._cluster, self._cluster.scenario.leaving()
         (rack,) = cluster.scenario.destinations()
         hosts = cluster.scenario.racks[rack].hosts
 
@@ -85,6 +86,8 @@ class Fleet:
         logs = [read_lines(self._layout.guest_log(guest.name))[-2:] for guest in guests]
         return {
             "drain_seconds": seconds,
+            "between_ns": [start * 1e9, (start + seconds) * 1e9],
+            "settings": dataclasses.asdict(settings),
             "core_bytes": core_bytes,
             "pauses": [{"ms": (b["monotonic_ns"] - a["monotonic_ns"]) / 1e6} for a, b in logs],
             "audit": {"passed": self._all_intact()},

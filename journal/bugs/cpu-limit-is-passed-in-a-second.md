@@ -1,5 +1,5 @@
 # `--cpu` holds on average, and not in each second
-Cause: cap. State: open.
+Cause: cap. State: fixed.
 
 **Found by.** The independent tester who made the eighth check of the promises.
 **How it showed.** With `--cpu 0.25` and guests of 256 MiB, a destination's daemon used 0.42 to 0.52 cores in its worst second, in four runs on a busy machine. No guest was paused, and none ran on that host. Its average over 20 s was 0.256. Higher limits were not tried.
@@ -13,4 +13,5 @@ Cause: cap. State: open.
 
 It was not kept. The second rate passes the script, but gives a drain 40% less than it was allowed, and is a margin and no bound: nothing delays the loop, and a job's cost is not known before it runs. Worse, by reading, one job that blocks in the kernel would hold up every other delayed job of that host, and with them any pause that waits for one.
 
-**The test.** `tests/defects/cap/cpu_limit_is_passed_in_a_second.py`
+**The fix.** Under `--cpu` the daemon runs in a control group with a quota, which is lifted while a guest stands still: see [the journal](../cpu-quota.md).
+**The test.** `tests/e2e/test_cpu_limit.py`

@@ -32,6 +32,12 @@ def _places(controller):
 
 def remove_all(prefix):
     """Once their processes have ended."""
+    # A daemon that is killed under `--cpu` leaves a group behind. One that is in use stays.
+    with contextlib.suppress(LabError):
+        own, parent = _places("cpu")
+        for group in (*own.glob("gangwayd-*"), *parent.glob(f"{prefix}-*/gangwayd-*")):
+            with contextlib.suppress(OSError):
+                group.rmdir()
     for controller in _VERSION_1_NAMES:
         with contextlib.suppress(LabError, OSError):
             for group in _places(controller)[1].glob(f"{prefix}-*"):

@@ -9,8 +9,8 @@ namespace {
 // 70% for their first 20 s, while they provided their new guests' memory.
 constexpr double kDefaultShare = 0.45;
 constexpr Duration kDefaultBurst = 20s;
-// An administrator's own limit should hold in each second.
-constexpr Duration kBurst = 100ms;
+// An administrator's own limit holds in each second.
+constexpr Duration kBurst = 20ms;
 
 }  // namespace
 
@@ -18,7 +18,7 @@ std::optional<CpuLimit> cpu_limit(const proto::RackView& view, size_t cores) {
   std::optional<CpuLimit> least;
   for (const proto::Gang& gang : view.gangs()) {
     const CpuLimit limit = gang.cpu_cores() >= CpuLimit::kMinCores
-                               ? CpuLimit{gang.cpu_cores(), kBurst}
+                               ? CpuLimit{gang.cpu_cores(), kBurst, /*is_strict=*/true}
                                : CpuLimit{std::max(1.0, kDefaultShare * cores), kDefaultBurst};
     if (!least || limit.cores < least->cores) least = limit;
   }

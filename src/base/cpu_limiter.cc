@@ -1,16 +1,26 @@
 #include "base/cpu_limiter.h"
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <thread>
 #include <utility>
+
+#include "base/cpu_quota.h"
+#include "base/error.h"
 
 namespace gangway {
 namespace {
 
 // To read the process's CPU time, the kernel visits each of its threads.
 constexpr Duration kCheckInterval = 2ms;
+// The shares of a strict limit. The kernel notices an overdraft only at a tick, so it gets less
+// than all. The bucket gets less again, so that the kernel seldom has to stop the loop. See
+// journal/cpu-quota.md.
+constexpr double kKernelShare = 0.9;
+constexpr double kBucketShare = 0.8;
+constexpr Duration kReleaseInterval = 100ms;  // for which a new child process may share the quota
 
 Duration cpu_time(clockid_t clock) {
   timespec time{};
@@ -42,8 +52,56 @@ void CpuLimiter::set_limit(std::optional<CpuLimit> limit) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(limit_, limit) == limit) return;
   bucket_.reset();
-  if (limit) bucket_.emplace(*limit, now(), used());
+  changed_.notify_one();
+  if (!limit) return;
+  if (limit->is_strict) {
+    limit->cores *= kBucketShare;
+    std::call_once(keeping_quota_, [this] { std::thread(&CpuLimiter::keep_quota, this).detach(); });
+  }
+  bucket_.emplace(*limit, now(), used());
 }
+
+// It has its own thread, outside the quota, so that it can lift a limit that has stopped the rest.
+void CpuLimiter::keep_quota() {
+  pthread_setname_np(pthread_self(), kExemptThread);
+  const auto is_strict = [&] { return limit_ && limit_->is_strict; };
+  const auto wanted = [&]() -> std::optional<double> {
+    if (!is_strict() || lifts_ > 0) return {};
+    return std::min<double>(limit_->cores * kKernelShare, CPU_SETSIZE);
+  };
+  const auto wait_until = [&](const auto& condition) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, condition);
+  };
+  for (;;) {
+    wait_until(is_strict);
+    try {
+      const CpuQuota quota;
+      for (std::optional<double> cores;;) {
+        quota.release_others(kExemptThread);
+        std::unique_lock lock(mutex_);
+        changed_.wait_for(lock, kReleaseInterval, [&] { return wanted() != cores; });
+        const auto before = std::exchange(cores, wanted());
+        if (!before && !is_strict()) break;
+        lock.unlock();
+        if (cores != before) quota.set(cores);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("--cpu holds only on average here, for want of a control group: {}",
+                   error.what());
+      wait_until(std::not_fn(is_strict));
+    }
+  }
+}
+
+void CpuLimiter::add_lifts(int count) {
+  const std::lock_guard lock(mutex_);
+  lifts_ += count;
+  changed_.notify_one();
+}
+
+CpuLimiter::Lifted::Lifted() { cpu_limiter().add_lifts(1); }
+CpuLimiter::Lifted::~Lifted() { cpu_limiter().add_lifts(-1); }
 
 void CpuLimiter::wait() {
   const std::lock_guard in_turn(queue_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -13,7 +14,8 @@ struct CpuLimit {
   static constexpr double kMinCores = 0.25;  // the loop needs some in any case
 
   double cores = 0;
-  Duration burst{};  // for how long unused cores are saved up
+  Duration burst{};        // for how long unused cores are saved up
+  bool is_strict = false;  // it holds in each second, and not only on average
 
   bool operator==(const CpuLimit&) const = default;
 };
@@ -38,10 +40,21 @@ class CpuBucket {
   double core_seconds_;
 };
 
-// Keeps this whole process within a number of cores, by delaying the pools' heavy work. The loop,
-// the kernel's work for the process and urgent jobs count, but are never delayed. Any thread.
+// Keeps this whole process within a number of cores on average, by delaying the pools' heavy work.
+// The loop, the kernel's work for the process and urgent jobs count, but are not delayed. For a
+// strict limit the kernel also stops the whole process, just above that average. Any thread.
 class CpuLimiter {
  public:
+  // Threads of this name are outside the kernel's limit.
+  static constexpr char kExemptThread[] = "gangway-idle";
+
+  // Lifts the kernel's limit while it lives. It is held for a guest that stands still.
+  struct Lifted {
+    Lifted();
+    Lifted(const Lifted&) = delete;
+    ~Lifted();
+  };
+
   void set_limit(std::optional<CpuLimit> limit);
 
   // Blocks the calling thread while the process is over its limit.
@@ -51,12 +64,17 @@ class CpuLimiter {
 
  private:
   Duration used() const;
+  void add_lifts(int count);
+  void keep_quota();
 
   std::mutex queue_;  // threads wait one at a time, so that each sees what the last one has used
   std::mutex mutex_;
   std::optional<CpuLimit> limit_;
   std::optional<CpuBucket> bucket_;
   Time next_check_;
+  int lifts_ = 0;
+  std::condition_variable changed_;  // `limit_` or `lifts_`
+  std::once_flag keeping_quota_;
   std::atomic<Duration::rep> exempt_ = 0;
 };
 

@@ -142,6 +142,7 @@ void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
 
 void Pool::serve(Priority priority) {
   schedule_thread(nice_[static_cast<int>(priority)]);
+  if (limiting_ == Limiting::kExempt) pthread_setname_np(pthread_self(), CpuLimiter::kExemptThread);
   Workers& workers = workers_[static_cast<int>(priority)];
   const auto bell = std::make_shared<std::condition_variable>();
   const auto called = [&] { return std::ranges::count(workers.idle, bell) == 0; };

@@ -106,6 +106,7 @@ Task<ledger::RunDecision> DestinationMove::take_over() {
   spawn("ending a move's stream", end_patience(host_.member, source_, gang_, handover_.move()));
   advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
+  cpu_lifted_.reset();
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
@@ -231,6 +232,7 @@ Task<proto::Verification> DestinationMove::check_in_pause(const proto::Pausing&)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
   check_began_ = now();
+  cpu_lifted_.emplace();
   const auto error = co_await try_await(verifier_.check_before_loading());
   check_ended_ = now();
   verifier_.set_cancelled(false);
@@ -253,6 +255,7 @@ Task<proto::SwitchoverCancelled> DestinationMove::cancel_switchover(
     throw Error(Error::kInvalid, "there is no switchover to cancel");
   }
   turn_.reset();
+  cpu_lifted_.reset();
   proto::SwitchoverCancelled reply;
   reply.set_read_us(to_microseconds(check_ended_ - check_began_));
   co_return reply;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cpu_limiter.h"
 #include "move/arrival_note.h"
 #include "move/guest_pages.h"
 #include "move/host.h"
@@ -71,7 +72,8 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Step step_ = Step::kReceiving;
   Phase phase_ = Phase::kPrecopy;
   FullReads::Turn turn_;
-  Time check_began_, check_ended_;  // in the latest pause
+  std::optional<CpuLimiter::Lifted> cpu_lifted_;  // in a pause
+  Time check_began_, check_ended_;                // in the latest pause
   Time root_arrived_, started_;
   Duration store_wait_{};
   bool preparing_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cpu_limiter.h"
 #include "move/verification.h"
 #include "transfer/page_sender.h"
 
@@ -44,6 +45,7 @@ class Switchover {
   guest::MemoryVerifier& verifier_;
   transfer::PageSender& pages_;
   net::Connection& destination_;
+  const CpuLimiter::Lifted cpu_lifted_;
   Time began_;
   Phase phase_ = Phase::kCopying;
   CondVar changed_;

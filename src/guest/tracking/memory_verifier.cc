@@ -1,5 +1,6 @@
 #include "guest/tracking/memory_verifier.h"
 
+#include "base/cpu_limiter.h"
 #include "base/starvation.h"
 
 namespace gangway::guest {
@@ -27,6 +28,7 @@ Task<Duration> MemoryVerifier::quiesce() {
   co_await inspect(Priority::kNormal);
   if (doubt_) co_return Duration();
 
+  const CpuLimiter::Lifted cpu_lifted;
   Duration stop{};
   const auto wait_for_io = [&] {
     const std::optional<Duration> quiet = guest_.vmm().departure().quiet_stop();

@@ -1,10 +1,11 @@
 # An off-rack replica sends pages that its new rack already has
-Cause: resends. State: partly fixed.
+Cause: resends. State: fixed.
 
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `bdc3d83` first describes it.
 **How it showed.** A host that runs a guest, and holds the replica of a clone's image, is drained into another rack. The same pages cross for the move and for the replica. The report counts the latter as `pages_off_rack`.
 **What caused it.** A replica is a copy of a log's frames, as they were compressed and encrypted.
-**The fix.** The replica avoids the racks that its drain names with `--to`, if another has a host for it. It costs nothing.
-**What is left.** With no such rack, or no `--to`, the pages still cross twice. Nothing was built for that. A frame cannot be put together from pages that the rack has, since it must be the same on every holder. The image would have to be written anew in the other rack, under another key, and the ledger has one image for each guest.
-To send nothing would leave the image with one replica, or the host unable to be drained.
-**The test.** `tests/defects/resends/off_rack_replica_follows_the_guests.py`. `off_rack_replica_sends_pages_that_the_rack_has.py`, beside it, shows what is left.
+**What was weighed.** A frame cannot be put together from pages that the rack has, since it must be the same on every holder. To refuse the copy would leave a small cluster unable to drain a host in one go, and a second drain would send the very same bytes.
+**The fix.** The sharing goes the other way. A drain copies its replicas to a rack before its first move there. The new holder hashes their pages into the rack's index, so the moves find them. In the test, the move's 4.2 MB became 19 kB.
+A copy that makes no progress for 16 s no longer holds up the moves. A replica still avoids the racks that its drain names with `--to`.
+**What is left.** [Two replicas can repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md).
+**The test.** `tests/e2e/test_replicas.py`, `tests/defects/resends/off_rack_replica_follows_the_guests.py`

@@ -1,11 +1,11 @@
 #include "agent/agent.h"
 
-#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "agent/compression_trials.h"
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
+#include "agent/images/host_name.h"
 #include "agent/standstills.h"
 #include "agent/survey.h"
 #include "agent/unmanaged_libvirt.h"
@@ -52,21 +52,6 @@ void check_boot_id(const Settings& settings, bool has_guests) {
   if (!has_guests) replace_unsynced_file(file, settings.boot_id);
 }
 
-// Adds this host's name to the file of its names, and returns its other ones, the latest first.
-std::vector<std::string> note_name(const Path& file, const std::string& name) {
-  std::vector<std::string> names;
-  try {
-    if (std::filesystem::exists(file))
-      names = absl::StrSplit(read_file(file), '\n', absl::SkipEmpty());
-    const bool is_noted = !names.empty() && names.front() == name;
-    std::erase(names, name);
-    if (!is_noted) replace_file(file, fmt::format("{}\n{}\n", name, fmt::join(names, "\n")));
-  } catch (const std::exception& error) {
-    spdlog::warn("noting this host's name: {}", error.what());  // it also starts on a dead disk
-  }
-  return names;
-}
-
 }  // namespace
 
 Agent::Agent(net::Network& network, Settings settings)
@@ -95,7 +80,8 @@ Agent::Agent(net::Network& network, Settings settings)
   });
   route(network.router());
   if (domains_) domains_->route(member_, settings_.answer_key);
-  ledger_.former_names = note_name(settings_.data_dir / "names", network.identity().name);
+  ledger_.former_names = note_name(settings_.data_dir / "names", network.identity().name, vault_);
+  dedup_.copied_by = [this](const auto& gang) { return vault_reconciler_.copied_by(gang); };
   ledger_.stored_gangs = [this] {
     std::set<std::string> gangs;
     for (const auto& log : vault_.logs()) gangs.insert(log->gang());

@@ -81,7 +81,9 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
       const auto entry = at->second = std::make_shared<Entry>(
           std::make_shared<DedupSession>(terms, vault_, member_, peers_, arrivals_log_));
       spawn("joining a gang", [this, entry]() -> Task<> {
-        const auto error = co_await try_await(entry->session->start(residents_()));
+        DedupSession::Guests copied;
+        if (copied_by) copied = copied_by(entry->session->gang().id());
+        const auto error = co_await try_await(entry->session->start(residents_(), copied));
         entry->started = true;
         started_.notify();
         if (error) throw Error(*error);

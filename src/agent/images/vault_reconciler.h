@@ -23,6 +23,9 @@ class VaultReconciler {
   // another try may succeed.
   Task<> restore(guest::LocalGuest& local_guest, proto::Image image);
 
+  // The guests whose images that drain has sent to another rack, and which this host holds.
+  std::vector<proto::GuestRecord> copied_by(const std::string& gang) const;
+
   // When a restore or a repair last got further.
   Time worked_at() const { return std::max(restored_at_, repairer_.worked_at()); }
 
@@ -41,6 +44,7 @@ class VaultReconciler {
   vault::VaultGc gc_{vault_};
   replication::Scrubber scrubber_{vault_};
 
+  std::vector<proto::GuestRecord> off_rack_;
   int restoring_ = 0;
   Time restored_at_;
   bool woken_ = false;

@@ -19,7 +19,7 @@ def case(fleet, name="crm", source=A, destination=B):
         for i in $(seq 3000); do [ -e /run/libvirt/qemu/{name}.pid ] && break; sleep 0.05; done
         nft 'add table ip cut; add chain ip cut out {{ type filter hook output priority 0; }}'
         python3 -c 'import glob, time, ctypes; nft = ctypes.CDLL("libnftables.so.1"); nft.nft_ctx_new.restype = ctypes.c_void_p; context = ctypes.c_void_p(nft.nft_ctx_new(0))
-while not glob.glob("/run/gangway/*/hold"): time.sleep(0.005)
+while not glob.glob("/run/libvirt/gangway/*/hold"): time.sleep(0.005)
 nft.nft_run_cmd_from_buffer(context, b"add rule ip cut out ip daddr {ADDRESS[CONTROL]} tcp dport 7420 drop")'
         while ls -l /proc/$(cat /run/libvirt/qemu/{name}.pid)/fd | grep -q '^lr.*pipe:'; do sleep 0.1; done  # QEMU still loads
         virsh domstate --reason {name} >/root/state

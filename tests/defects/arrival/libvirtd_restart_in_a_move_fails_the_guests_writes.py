@@ -15,7 +15,7 @@ def strike_one_move(fleet, name, source, destination):
         destination,
         f"""cat >/root/strike <<'END'
         for i in $(seq 3000); do [ -e /run/libvirt/qemu/{name}.pid ] && break; sleep 0.05; done
-        while compgen -G '/run/gangway/*/preparing'; do sleep 0.05; done; sleep 0.3
+        while compgen -G '/run/libvirt/gangway/*/preparing'; do sleep 0.05; done; sleep 0.3
         systemctl restart libvirtd; touch /root/struck\nEND
         rm -f /root/struck; systemd-run -q --collect bash /root/strike""",
     )

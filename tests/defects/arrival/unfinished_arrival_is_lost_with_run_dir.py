@@ -1,18 +1,19 @@
 """The destination's daemon dies after a domain's handover is decided and before Finish, so libvirt
 ends the copy there, which has never run. Its run_dir is emptied. The source's intact copy must run
 on. With `control`, run_dir stays. With `unknown`, the note beside libvirt's state is lost as well,
-and the domain must at least be booted.
+and the domain must at least be startable.
 """
 
 import sys
-from pathlib import Path
 
+from common import notes_on
 from handover_lab import handed_over_unheard
 from harness import wait_for
 from small import ask, hosts_running, run, soon
 from test_domain_arrivals import boots, start
+from test_domain_unsettled import start_when_settled
 from test_held_copies import empty_run_dir
-from virt import libvirtd_of, qemu_processes
+from virt import qemu_processes
 
 
 def case(lab, fleet):
@@ -23,11 +24,12 @@ def case(lab, fleet):
     if "control" not in sys.argv:
         empty_run_dir(lab, destination)
     if "unknown" in sys.argv:
-        root = Path(f"/proc/{libvirtd_of(lab, destination)}/root")
-        (note,) = root.glob("run/libvirt/gangway/*.finish")
+        (note,) = notes_on(lab, destination, "arrival")
         note.unlink()
     lab.command("undo", "kill")
     status = drain.wait(200)
+    if "unknown" in sys.argv:
+        start_when_settled(fleet.domain(*fleet.copies("web"), "web"))
     runs = soon(lambda: hosts_running(fleet, "web"), 30)
     events = [(each["kind"], each["subject"]) for each in ask(lab, "events")]
     is_intact = "unknown" in sys.argv or boots(lab, "web") == 1

@@ -3,28 +3,24 @@ by hand, and its firmware variables change. The next daemon must leave them alon
 
 # Breaks: B4
 
-import os
 import shutil
+import struct
+import threading
 
-import libvirt
 from domains import xml
 from harness import wait_for
-from small import A, B, B2, end_of, run, start_drain
-from virt import incoming_qemus_held
+from relay import Relay
+from small import A, B, B2, arriving_qemu, end_of, run, start_drain
+from virt import has_no_job
 
+FINISHED = struct.pack(">4I", 0x20008086, 1, 306, 1)  # how the reply to that call begins
 NEWER = b"written after the move"
 
 
-def has_no_job(domain):
-    try:
-        return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
-    except libvirt.libvirtError as error:
-        if error.get_error_code() != libvirt.VIR_ERR_OPERATION_UNSUPPORTED:
-            raise
-        return False  # it tells nothing of an incoming migration's job
-
-
 def case(lab, fleet):
+    has_finished, has_died = threading.Event(), threading.Event()
+    for host in B, B2:
+        Relay(lab, host, lambda data: FINISHED in data and (has_finished.set(), has_died.wait()))
     variables = lab.layout.guests / "vars"
     shutil.copy("/usr/share/OVMF/OVMF_VARS.fd", variables)
     firmware = f"""<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader>
@@ -33,23 +29,12 @@ def case(lab, fleet):
     domain.create()
     domain.suspend()
     fleet.wait_until_listed({"uefi": A})
-    run_dir = lambda host: lab.layout.host(host).run_dir
-    # A FIFO in the place of a note's draft stops the daemon: one before Finish, and one after it.
-    with incoming_qemus_held(lab) as is_held:
-        drain = start_drain(lab, "r01")
-        wait_for(is_held)
-        (host,) = [each for each in (B, B2) if list(run_dir(each).glob("*/preparing"))]
-        before = run_dir(host) / f"permitted-domains/{domain.UUIDString()}.finishing.new"
-        os.mkfifo(before)
-    wait_for((run_dir(host) / "uefi.arrival").exists)
-    after = run_dir(host) / "uefi.arrival.new"
-    os.mkfifo(after)
-    before.read_bytes()
-    finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
-    wait_for(lambda: fleet.domain(host, "uefi").state() == finished)
-    wait_for(lambda: has_no_job(fleet.domain(host, "uefi")))
+    drain = start_drain(lab, "r01")
+    wait_for(has_finished.is_set)
+    host = arriving_qemu(lab, "uefi")[1]
     lab.command("strike", "kill", host)
-    after.unlink()
+    has_died.set()
+    wait_for(lambda: has_no_job(fleet.domain(host, "uefi")))
     fleet.domain(host, "uefi").resume()
     fleet.domain(host, "uefi").suspend()
     with open(variables, "r+b") as file:

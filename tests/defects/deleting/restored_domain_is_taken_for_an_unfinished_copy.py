@@ -4,6 +4,7 @@ at its source, and restores it there, paused. The next daemon must leave it alon
 # Breaks: A2
 
 import libvirt
+from common import notes_on
 from harness import wait_for
 from small import A, B, B2, run, soon, start_drain
 from virt import incoming_qemus_held
@@ -12,7 +13,7 @@ from virt import incoming_qemus_held
 def case(lab, fleet):
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
-    notes = lambda host: list(lab.layout.host(host).run_dir.glob("*/preparing"))
+    notes = lambda host: notes_on(lab, host, "preparing")
     with incoming_qemus_held(lab) as is_held:
         start_drain(lab, "r01", "--detach")
         wait_for(is_held)

@@ -46,6 +46,11 @@ def json_in(said):
     return json.JSONDecoder().raw_decode(said)[0]
 
 
+def notes_on(lab, host, name):
+    """The files of that name, such as "hold", that its daemon keeps about its domains' processes."""
+    return list(lab.layout.host(host).libvirt_run.glob(f"libvirt/gangway/*/{name}"))
+
+
 def hosts_with(lab, guest):
     """The hosts on which that emulated guest has a process."""
     spec = str(lab.layout.guest_spec(guest))  # another process may have a dead one's id

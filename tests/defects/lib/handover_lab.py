@@ -8,6 +8,7 @@ import sys
 import time
 import traceback
 
+from common import notes_on
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, wait_for
 
@@ -100,7 +101,7 @@ def handed_over_unheard(lab, guest, max_pause="60s"):
     ]
     os.kill(qemu, signal.SIGSTOP)
     breakpoints.release(guest, "paused", None)
-    wait_for(lambda: list(lab.layout.host(host).run_dir.glob("*/hold")))  # the root has arrived
+    wait_for(lambda: notes_on(lab, host, "hold"))  # the root has arrived
     with deaf_to_the_store(lab, host):
         os.kill(qemu, signal.SIGCONT)
         if not within(20, lambda: lab.vms()[guest]["host"] == host):

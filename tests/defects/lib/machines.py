@@ -326,7 +326,7 @@ class Fleet:
                 {local} /usr/share/gangway/host.toml | sed 's/r01-h01/{name}/; s/"r01"/"{name[:3]}"/; s/10.1.0.1/{ADDRESS[name]}/; s/160GiB/1GiB/' >/etc/gangway/host.toml
                 {"" if NO_RELABEL else "#"} sed -i 's|^# allow = .*|allow = ["source/seclabel"]|' /etc/gangway/host.toml
                 gangwayd --config /etc/gangway/host.toml --check; systemctl enable -q --now gangwayd
-                until test -e /etc/libvirt/hooks/qemu.d/gangway; do sleep 1; done; systemctl restart libvirtd; virsh capabilities >/dev/null; sync""",
+                until test -e /etc/libvirt/hooks/qemu.d/gangway-move; do sleep 1; done; systemctl restart libvirtd; virsh capabilities >/dev/null; sync""",
             )
 
         each(set_up, ADDRESS)

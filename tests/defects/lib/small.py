@@ -16,7 +16,7 @@ import traceback
 from pathlib import Path
 
 import libvirt
-from common import ask, attempt, json_in
+from common import ask, attempt, json_in, notes_on
 from domains import Fleet
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
@@ -128,7 +128,7 @@ def await_end_of_abort(lab, fleet, name):
 
 def is_left_suspended(lab, name):
     """`vm list` alone may tell of the moment before a returning libvirtd resumed it."""
-    is_held = lambda: list(lab.layout.host(A).run_dir.glob("*/hold"))
+    is_held = lambda: notes_on(lab, A, "hold")
     return has_ended_its_moves(lab) and not is_held() and lab.vms()[name]["state"] == "suspended"
 
 

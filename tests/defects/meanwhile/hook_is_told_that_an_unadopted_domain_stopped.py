@@ -6,6 +6,7 @@ so `after_move` must not be told `stopped`. With `control` it can be adopted.
 
 import sys
 
+from common import notes_on
 from small import A, in_last_rounds, patient, run, soon, with_breakpoints
 
 
@@ -21,7 +22,7 @@ def case(lab, fleet):
     fleet.wait_until_listed({"web": A})
     with in_last_rounds(lab, fleet, "web", "r01"):
         lab.command("strike", "kill", A)
-        (process,) = lab.layout.host(A).run_dir.glob("*/process")
+        (process,) = notes_on(lab, A, "process")
         if "control" not in sys.argv:
             process.rename(process.with_name("aside"))
             process.mkdir()

@@ -12,6 +12,7 @@ import signal
 import sys
 
 import libvirt
+from common import notes_on
 from harness import wait_for
 from small import (
     A,
@@ -60,7 +61,7 @@ def case(lab, fleet):
         wait_for(lambda: runs() and has_no_job(domain), 10)
         if "control" in sys.argv:
             os.kill(daemon, signal.SIGCONT)
-            wait_for(lambda: not list(lab.layout.host(A).run_dir.glob("*/hold")), 10)
+            wait_for(lambda: not notes_on(lab, A, "hold"), 10)
         domain.suspend()
         assert domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED
         os.kill(daemon, signal.SIGCONT)

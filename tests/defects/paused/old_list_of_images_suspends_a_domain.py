@@ -9,6 +9,7 @@ With `control`, the daemon dies with no move open."""
 import sys
 
 import libvirt
+from common import notes_on
 from disk_jobs import disk_xml, overlay_on, pivot, works, writer_image
 from harness import wait_for
 from small import A, held_at, logged, run, soon, start_drain, with_breakpoints
@@ -38,9 +39,8 @@ def case(lab, fleet):
         overlay_on(domain, overlay)
     assert works(domain)
     lab.command("undo", "kill")
-    run_dir = lab.layout.host(A).run_dir
-    wait_for(lambda: not list(run_dir.glob("*/images")))
-    soon(lambda: not list(run_dir.glob("*/hold")), 20)
+    wait_for(lambda: not notes_on(lab, A, "images"))
+    soon(lambda: not notes_on(lab, A, "hold"), 20)
     is_paused = soon(lambda: states() != {A: "running"}, 10)
     logged(fleet, A, "replaced or deleted")
     if "once" in sys.argv:

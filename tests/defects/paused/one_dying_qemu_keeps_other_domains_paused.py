@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import ask, lab_up
+from common import ask, lab_up, notes_on
 from domains import NOVA, xml
 from gangway_lab.breakpoints import Breakpoints
 from handover_lab import NotSetUp, libvirt_hosts, run, show_log, start_drain, states, within
@@ -42,7 +42,7 @@ def main():
         ]
         os.kill(arriving, signal.SIGSTOP)
         breakpoints.release(GUEST, "paused", None)
-        wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+        wait_for(lambda: notes_on(lab, destination, "hold"))
         lab.command("strike", "kill", SOURCE)
         wait_for(lambda: not lab.vms()[GUEST]["destination"])  # the move is aborted
         os.kill(arriving, signal.SIGCONT)

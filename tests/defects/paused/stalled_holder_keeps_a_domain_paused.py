@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from common import lab_up
+from common import lab_up, notes_on
 from gangway_lab.breakpoints import Breakpoints
 from handover_lab import libvirt_hosts, run, start_drain, within
 from harness import wait_for
@@ -27,12 +27,12 @@ def main():
         ]
         os.kill(arriving, signal.SIGSTOP)
         breakpoints.release(GUEST, "paused", None)
-        wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+        wait_for(lambda: notes_on(lab, destination, "hold"))
         lab.command("strike", "kill", SOURCE)
         wait_for(lambda: not lab.vms()[GUEST]["destination"])  # the move is aborted
         os.kill(arriving, signal.SIGCONT)
 
-        [fifo] = lab.layout.host(SOURCE).libvirt_run.glob("libvirt/gangway/*.holder")
+        [fifo] = lab.layout.host(SOURCE).libvirt_run.glob("libvirt/gangway/*.anchor")
         [holder] = holders(lab)
         before = len(lab.log(GUEST))
         os.kill(holder, signal.SIGSTOP)

@@ -101,8 +101,7 @@ def commits_happened(record, story):
 
 
 def lists_never_go_back(record, story):
-    """A list is at least as new as any that was given before it was asked for. A domain has an
-    epoch only while it moves."""
+    """A list is at least as new as any that was given before it was asked for."""
     lists = [call for call in record.said("vm list") if call.ok]
     moments = [(call.begin, False, call) for call in lists]
     moments += [(call.end, True, call) for call in lists]
@@ -112,7 +111,7 @@ def lists_never_go_back(record, story):
             floors[id(call)] = dict(known)
             continue
         floor = floors.pop(id(call))
-        for vm in (vm for vm in call.reply if not vm["name"].startswith("linux")):
+        for vm in call.reply:
             name, epoch = vm["name"], vm["epoch"]
             if epoch < floor.get(name, 0):
                 yield 12, call.end, f"{name} was listed at epoch {floor[name]}, and then {epoch}"

@@ -8,7 +8,7 @@ using ledger::RunDecision;
 
 constexpr uint64_t kMinFreeDisk = 8 * kMiB;
 
-Task<> Moves::leave(move::SourceMove& move, Instance instance) {
+Task<> Moves::leave(move::SourceMove& move, std::string guest, Instance instance) {
   const auto steps = [&]() -> Task<RunDecision> {
     co_await move.open();
     const auto lock = co_await instance->lock_to_leave();
@@ -18,12 +18,12 @@ Task<> Moves::leave(move::SourceMove& move, Instance instance) {
     co_await move.check_instance();
     co_return co_await move.report_check();
   };
-  const RunDecision decision = co_await await_decision(instance->name(), steps());
+  const RunDecision decision = co_await await_decision(guest, steps());
   if (decision == RunDecision::kRun) {
     instance->note_running();
     guests_.note_running(*instance);
   } else if (decision == RunDecision::kKeep) {
-    reconciler_.watch_for_commit(instance->name());
+    reconciler_.watch_for_commit(guest);
   } else if (!instance->definition().has_libvirt()) {
     co_await guests_.destroy(instance);
   }
@@ -119,7 +119,7 @@ Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& red
     };
     sender.before_root = [&] { return domains_->check_unchanged(*domain); };
   }
-  co_await leave(sender, instance);
+  co_await leave(sender, order.guest(), instance);
 }
 
 Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionPtr source) {

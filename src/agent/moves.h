@@ -43,7 +43,8 @@ class Moves {
   using Instance = std::shared_ptr<guest::LocalGuest>;
 
   Task<> send_locked(GuestReconciler::Slot& slot, const move::Redirect& redirect);
-  Task<> leave(move::SourceMove& move, Instance instance);
+  // A domain's instance may have another name than `guest`.
+  Task<> leave(move::SourceMove& move, std::string guest, Instance instance);
   Task<> arrive(move::DestinationMove& move, Instance instance);
   Task<ledger::RunDecision> await_decision(std::string guest, Task<ledger::RunDecision> steps);
   Task<Instance> make_instance(const proto::GuestRecord& record, std::string offer);

@@ -263,6 +263,9 @@ TEST_F(AnswersTest, AHandoversAgeIsNotFoundByTheClock) {
     const Time began = now();
     const api::Drain started = co_await start(request("r1-h01"));
     co_await eventually([&] { return coordinator().records().uncommitted().size() == 4; });
+    co_await eventually([&] {
+      return guest("r1-h01-g01").uncommitted().move().source_check() == MoveRecord::CHECKED;
+    });
     co_await rewrite(control_->ledger.guests, "r1-h01-g01", [](auto& guest) {
       guest.mutable_uncommitted()->mutable_move()->set_handed_over_unix_ms(unix_ms() - 1h / 1ms);
       guest.mutable_uncommitted()->mutable_move()->set_source_check(MoveRecord::NO_CHECK);

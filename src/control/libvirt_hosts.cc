@@ -49,7 +49,7 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       const proto::LibvirtDomain& domain = guest->definition().libvirt();
       if (domain.digest() == 0) continue;  // it has just moved, and its host has yet to describe it
       std::vector<std::string> needs = ledger::needs_to_ask(domain);
-      needs.push_back(fmt::format("name {} {}", domain.uuid(), domain.name()));
+      needs.push_back(ledger::need_of_name(domain));
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
       for (const std::string& need : needs) {

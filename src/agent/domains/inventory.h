@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "agent/domains/libvirt.h"
 #include "agent/domains/move_files.h"
 #include "agent/local_guests.h"
@@ -21,6 +23,10 @@ class Inventory {
   Task<> run(std::function<void(uint64_t)> publish);
   void note_changed(const std::string& uuid);  // or all, if that is empty
   Task<proto::Inventory> look();
+  std::vector<std::string> uuids() const {
+    const auto keys = std::views::keys(entries_);
+    return {keys.begin(), keys.end()};
+  }
 
   // By libvirt's last list. Nothing if libvirtd has not answered since.
   std::optional<Motion> motion_of(const std::string& uuid) const;

@@ -1,6 +1,9 @@
 #include "ledger/rules/questions.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
+#include <map>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -18,6 +21,13 @@ std::string digest_of(const std::string& text, uint64_t nonce) {
 // The key also signs answers. Their text is a message, which never begins with a zero byte.
 uint64_t signature_of(const std::string& digest, const std::string& key) {
   return load<uint64_t>(as_bytes(hmac(key, '\0' + digest)).data());
+}
+
+constexpr std::string_view kNameNeed = "name ";
+constexpr size_t kAliasDigits = 32;
+
+std::string alias_of(std::string_view uuid) {
+  return absl::BytesToHexString(hmac(uuid, "alias")).substr(0, kAliasDigits);
 }
 
 }  // namespace
@@ -42,6 +52,20 @@ void QuestionCheck::require_signed(const std::string& text, const proto::Signatu
   if (in_order_.size() <= kNoncesKept) return;
   answered_.erase(in_order_.front());
   in_order_.pop_front();
+}
+
+std::string need_of_name(const proto::LibvirtDomain& domain) {
+  return fmt::format("{}{} {}", kNameNeed, alias_of(domain.uuid()), domain.name());
+}
+
+void reveal_uuids(std::vector<std::string>& needs, const std::vector<std::string>& own) {
+  std::map<std::string, std::string> uuids;
+  for (const std::string& uuid : own) uuids[alias_of(uuid)] = uuid;
+  for (std::string& need : needs) {
+    if (!need.starts_with(kNameNeed)) continue;
+    const auto found = uuids.find(need.substr(kNameNeed.size(), kAliasDigits));
+    need.replace(kNameNeed.size(), kAliasDigits, found != uuids.end() ? found->second : "unknown");
+  }
 }
 
 }  // namespace gangway::ledger

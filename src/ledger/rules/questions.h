@@ -47,4 +47,10 @@ class QuestionCheck {
   std::deque<uint64_t> in_order_;  // the same, the oldest first
 };
 
+// Whoever knows a domain's UUID can claim to have that domain. So the need that asks every host
+// whether the domain's name is free has only a hash of the UUID.
+std::string need_of_name(const proto::LibvirtDomain& domain);
+// For a host: puts each of its own UUIDs in place of its hash, and "unknown" in place of any other.
+void reveal_uuids(std::vector<std::string>& needs, const std::vector<std::string>& own);
+
 }  // namespace gangway::ledger

@@ -6,5 +6,5 @@ Cause: answers. State: gone with its feature.
 **What caused it.** libvirt's list of domains was from before that wait of up to 10 s, and was compared with the ledger after it.
 **The fix.** The obstacles are worked out as soon as the hosts have answered, before the plan is made.
 **Its cost.** An obstacle that arises during the wait is not named. A domain that leaves while the hosts are still answering can be blamed as before, and a repeat is then right.
-**The test.** `CopyComparisonTest.ADomainThatLeavesDuringTheReadingIsNoObstacle`; for what is left, `tests/defects/answers/dry_run_blames_a_domain_that_has_left.py`
+**The test.** `CopyComparisonTest.ADomainThatLeavesDuringTheReadingIsNoObstacle`, and `DomainsTest.ADryRunDoesNotBlameADomainThatLeavesWhileHostsAnswer`
 **How it ended.** The store no longer mirrors the domains, so there is nothing to compare a host's list with.

@@ -55,7 +55,8 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
   return record;
 }
 
-Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memory) {
+Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memory,
+                                bool with_libvirt) {
   proto::LeaderRecord leader;
   leader.set_host(name + "-h01");
   leader.set_address(fmt::format("{}:{}", settings_.ip, settings_.first_port + racks_.size()));
@@ -65,6 +66,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
   for (int i = 1; i <= hosts; ++i) {
     const std::string& host = rack.hosts.emplace_back(fmt::format("{}-h{:02}", name, i));
     hosts_[host].rack = name;
+    if (with_libvirt) hosts_[host].libvirt = Libvirt();
     ledger_.hosts.put(transaction, host, 0, record_of(host));
   }
   net::Network& network = *awake(leader.host(), leader.address()).network;

@@ -25,7 +25,7 @@ class SimulatedRacks {
   SimulatedRacks(const ca::Authority& authority, etcd::Client& etcd, Settings settings);
 
   // These two write straight to the store. Hosts are named RACK-h01, ..., and guests HOST-g01, ...
-  Task<> add_rack(std::string rack, int hosts, uint64_t host_memory);
+  Task<> add_rack(std::string rack, int hosts, uint64_t host_memory, bool with_libvirt = false);
   Task<> add_guests(std::string rack, int per_host, uint64_t memory, std::string group = "");
   // A host's libvirt, which a test may change at any time.
   struct Libvirt {

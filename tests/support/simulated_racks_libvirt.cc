@@ -1,5 +1,6 @@
 // The libvirts of the simulated racks, and their part in a domain's move.
 #include "ledger/rules/domain_moves.h"
+#include "ledger/rules/domains.h"
 #include "support/simulated_racks.h"
 
 namespace gangway {
@@ -67,11 +68,13 @@ Task<> SimulatedRacks::settle(std::string host) {
     const auto record = co_await change(host, move.guest(), request);
     if (!record || hold_settling || hosts_.at(host).away) continue;
     const ledger::Verdict verdict = ledger::verdict_of(record, host, MoveId{move.id()});
-    const std::string& uuid = record->definition().libvirt().uuid();
     auto& domains = libvirt(host).domains;
-    if (verdict == ledger::Verdict::kLost) domains.erase(uuid);
-    if (verdict == ledger::Verdict::kWonShutOff && domains.contains(uuid))
-      domains[uuid].set_state(proto::Inventory::Domain::SHUT_OFF);
+    const auto domain = std::ranges::find_if(domains, [&](const auto& entry) {
+      return ledger::answers_to(entry.second.definition(), move.guest());
+    });
+    if (domain != domains.end() && verdict == ledger::Verdict::kWonShutOff)
+      domain->second.set_state(proto::Inventory::Domain::SHUT_OFF);
+    if (domain != domains.end() && verdict == ledger::Verdict::kLost) domains.erase(domain);
     std::erase_if(libvirt(host).fences, [&](auto& fence) { return fence.move() == move.id(); });
     request.mutable_settled()->set_move(move.id());
     co_await change(host, move.guest(), request);

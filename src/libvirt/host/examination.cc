@@ -1,8 +1,13 @@
 #include "libvirt/host/examination.h"
 
+#include <sys/sysmacros.h>
 #include <sys/utsname.h>
 
+#include <fstream>
+#include <regex>
+
 #include "libvirt/connection/xml.h"
+#include "libvirt/storage/identity.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -11,6 +16,46 @@ std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersio
   unsigned long version = 0;
   check(ask(connection, &version));
   return fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000);
+}
+
+bool has_line(const Path& file, const std::string& pattern) {
+  const std::regex wanted(pattern);
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (std::regex_search(line, wanted)) return true;
+  }
+  return false;
+}
+
+// QEMU's own locks are the kernel's. Other hosts see them only through a file server.
+bool lacks_locks(const pugi::xpath_node& disk) {
+  const auto file = file_id(disk.node().child("source").attribute("file").value());
+  if (!file) return std::string_view(disk.node().attribute("type").value()) != "file";
+  return has_line("/proc/self/mountinfo",
+                  fmt::format(R"(^\d+ \d+ {}:{} .*,(nolock|nobrl|local_lock=(all|posix))(,|$))",
+                              major(file->first), minor(file->first)));
+}
+
+// A host whose system disk is restored starts the domains that it had then, wherever they run now.
+void check_locks(virConnectPtr connection, proto::ExaminedHost& found) {
+  if (has_line("/etc/libvirt/qemu.conf", R"(^\s*lock_manager\s*=\s*.(lockd|sanlock))")) return;
+  proto::Finding finding;
+  for (const DomainHandle& domain : list_domains(connection, VIR_CONNECT_LIST_DOMAINS_AUTOSTART)) {
+    try {
+      const pugi::xml_document xml = parse_xml(xml_of(domain));
+      const auto disks = xml.select_nodes(
+          "domain/devices/disk[source and not(readonly or shareable or @type='volume')]");
+      if (std::any_of(disks.begin(), disks.end(), lacks_locks))
+        finding.add_guests(virDomainGetName(domain.get()));
+    } catch (const Error&) {
+      continue;  // it has just gone, or is arriving
+    }
+  }
+  if (finding.guests().empty()) return;
+  finding.set_topic("locks");
+  finding.set_text("it has autostart, and no lock keeps a second host from writing to its disks");
+  finding.set_remedy("Set up `lock_manager` in /etc/libvirt/qemu.conf, with a shared lockspace.");
+  *found.add_findings() = std::move(finding);
 }
 
 }  // namespace
@@ -38,6 +83,7 @@ proto::ExaminedHost examine(virConnectPtr connection) {
                     is_root ? "runs as root" : "has no AppArmor or SELinux profile"));
     finding.set_remedy("Set `user` and `security_driver` in /etc/libvirt/qemu.conf.");
   }
+  check_locks(connection, found);
   return found;
 }
 

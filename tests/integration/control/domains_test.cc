@@ -6,6 +6,7 @@
 #include "control/requests/domain_api.h"
 #include "fixture.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/questions.h"
 
 namespace gangway::control {
 namespace {
@@ -176,6 +177,64 @@ TEST_F(DomainsTest, NoOtherHostCanRenameOrHideADomainThatIsLeaving) {
     co_await eventually([&] { return !vm().last_error().empty(); });
     EXPECT_THAT(vm().last_error(), HasSubstr("runs on both r1-h02 and r2-h02"));
     EXPECT_THAT((co_await cluster_api().status()).doubled_guests(), ElementsAre("web"));
+  });
+}
+
+TEST_F(DomainsTest, OnlyAHostThatKnowsAUuidFindsItInAQuestion) {
+  test([&]() -> Task<> {
+    std::vector<std::string> needs;
+    racks_->complete_answer = [&](const proto::AskLibvirt& asked, proto::LibvirtAnswer&) {
+      if (!asked.needs().empty()) needs.assign(asked.needs().begin(), asked.needs().end());
+    };
+    co_await drain_api().plan_drain(request("r3"));
+    EXPECT_THAT(needs, ElementsAre(testing::Not(HasSubstr(SimulatedRacks::uuid(1)))));
+    std::vector<std::string> of_stranger = needs;
+    ledger::reveal_uuids(of_stranger, {SimulatedRacks::uuid(2)});
+    EXPECT_THAT(of_stranger, ElementsAre("name unknown web"));
+    ledger::reveal_uuids(needs, {SimulatedRacks::uuid(1)});
+    EXPECT_THAT(needs, ElementsAre("name " + SimulatedRacks::uuid(1) + " web"));
+  });
+}
+
+// journal/inventory.md has the times that this prints.
+TEST_F(DomainsTest, AFleetIsFetchedOnceAndAfterwardsOnlyWhereItChanges) {
+  constexpr int kRacks = 40, kHosts = 32, kDomains = 20;
+  test([&]() -> Task<> {
+    std::vector<std::string> hosts;
+    for (int rack = 0; rack < kRacks; ++rack) {
+      co_await racks_->add_rack(fmt::format("s{}", rack), kHosts, 2 * kDomains * kGuest,
+                                /*with_libvirt=*/true);
+      for (int i = 1; i <= kHosts; ++i) hosts.push_back(fmt::format("s{}-h{:02}", rack, i));
+    }
+    uint64_t number = 1;
+    for (const std::string& host : hosts) {
+      for (int i = 0; i < kDomains; ++i) {
+        auto& domain = racks_->start_domain(host, fmt::format("{}-{}", host, i), ++number, kGuest);
+        domain.mutable_libvirt()->add_needs("cpu " + std::string(kKiB, 'x'));
+      }
+    }
+    const auto has_all = [&] {
+      return coordinator().leading() &&
+             cluster().records.states().at(proto::GuestRecord::RUNNING) == 12 + number;
+    };
+    const auto lists = [&] {
+      size_t sum = 0;
+      for (const std::string& host : hosts) sum += std::exchange(racks_->libvirt(host).lists, 0);
+      return sum;
+    };
+    co_await eventually(has_all);
+    co_await depose();
+    const Time elected = now();
+    co_await eventually(has_all);
+    const Time loaded = now();
+    EXPECT_EQ(guest_api().list_vms().vms_size(), 12 + number);
+    spdlog::warn("loaded in {}, listed in {}", format_duration(loaded - elected),
+                 format_duration(now() - loaded));
+    lists();
+    racks_->start_domain(hosts[7], "one-more", ++number, kGuest);
+    co_await eventually(has_all);
+    EXPECT_EQ(lists(), 1);
+    for (const std::string& host : hosts) racks_->libvirt(host).domains.clear();
   });
 }
 

@@ -180,6 +180,21 @@ TEST_F(MissingAnswersTest, ARestartWaitsForAnUnreadableDispute) {
   });
 }
 
+// The ninth start comes over a minute after the command.
+TEST_F(MissingAnswersTest, AnAdministratorsRebootCountsUntilTheGuestRuns) {
+  test([&]() -> Task<> {
+    co_await damage(ledger().disputes.key("r3-h01"));
+    co_await racks_->reboot("r1-h01");
+    const std::string name = "r1-h01-g01";
+    co_await eventually([&] { return !guest(name).last_error().empty(); });
+    racks_->fails_to_start = [&](const std::string&) { return guest(name).epoch() < 10; };
+    api::VmNames names;
+    names.add_names(name);
+    co_await guest_api().reboot_vms(names, "ada");
+    co_await eventually([&] { return guest(name).state() == GuestRecord::RUNNING; });
+  });
+}
+
 TEST_F(MissingAnswersTest, AHostThatFellSilentWhileItsRecordWasUnreadableIsNotLive) {
   test([&]() -> Task<> {
     const RackLinks& racks = coordinator().reconciler()->cluster.racks;

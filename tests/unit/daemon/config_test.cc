@@ -67,6 +67,14 @@ TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
   expect_refused(kControl, "{ c1 =", "{ c2 =", "d.toml:6: store.members: must include");
 }
 
+TEST_F(ConfigTest, ARemovedSettingSaysWhatToDoInstead) {
+  expect_refused(
+      kControl, "api =", "power_probe = [\"true\"], api =",
+      "control.power_probe: has been removed; delete that line, and have your fencing run");
+  expect_refused(kControl, "api =", "restart_domains = false, api =",
+                 "control.restart_domains: has been removed");
+}
+
 TEST_F(ConfigTest, TheCertificateMustBeThisHosts) {
   expect_refused(kHost, "\"r1\"", "\"r2\"", "d.toml:2: rack: the certificate says r1");
   expect_refused(kHost, "\"h1\"", "\"h2\"", "d.toml:1: name: the certificate says h1");

@@ -120,7 +120,7 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
       if (move.gang() == request.gang() && move.destination() == name)
         host.set_is_destination(true);
       if (guests.contains(move.guest()))
-        ledger::permit_fetches(guests.at(move.guest()), move, request.gang(), host);
+        ledger::permit_fetches(guests.at(move.guest()).definition(), move, request.gang(), host);
     }
     if (name != caller.name) host.set_ticket_key(ticket_key(request.gang(), name));
   }

@@ -102,7 +102,8 @@ Task<> Settler::take(MoveStep step) {
     case kReportResumed:
     case kReportDied:
       if (facts_.process == Process::kFree) instance_->note_running();
-      co_await libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, file_.saved()); });
+      if (!record_->uncommitted().awaits_arrival()) co_return;  // it has been reported
+      co_await sync_arrival();
       co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
     case kReportNeverRan:
       co_return co_await report(Report::NEVER_RAN);
@@ -210,6 +211,10 @@ void Settler::tell_undefined(const std::string& kept, bool is_edited) {
                          kept);
 }
 
+Task<> Settler::sync_arrival() {
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, file_.saved()); });
+}
+
 Task<> Settler::report(Report::What what) {
   const auto pause = move::PauseNote::read(directory_);
   record_ = co_await parts_.ledger.ask(
@@ -222,6 +227,8 @@ Task<> Settler::release(bool start) {
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();
+  // An administrator may have given it to a destination that has reported nothing.
+  if (!facts_.is_source && facts_.verdict == Verdict::kWonShutOff) co_await sync_arrival();
   if (facts_.is_source) {
     const bool runs = has_won ? facts_.process != Process::kNone
                               : record_->state() == proto::GuestRecord::RUNNING;

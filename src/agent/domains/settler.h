@@ -40,6 +40,7 @@ class Settler {
   Task<> end_process();
   Task<> end_spare_copy();
   Task<> undefine();
+  Task<> sync_arrival();
   Task<> report(Report::What what);
   Task<> release(bool start);
   Task<bool> is_edited();

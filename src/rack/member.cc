@@ -179,9 +179,6 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   spawn("reporting health", report_health(connection, join));
   const std::string reason = co_await connection->watch();
   spdlog::warn("lost the rack's leader {}: {}", leader.record().host(), reason);
-  // The coordinator may not have seen that. If this host leads next, it tells it.
-  if (connection->has_peer_hung_up() && !has(view_.unconfirmed(), leader.record().host()))
-    view_.add_unconfirmed(leader.record().host());
 }
 
 Task<> Member::report_health(net::ConnectionPtr leader, proto::Join join) {

@@ -16,18 +16,16 @@ constexpr Duration kConfirmationLasts = 1200ms;
 class Succession : public testing::Test {
  protected:
   Succession() {
-    leader_.router().on<proto::Join>(
-        net::Allow::kOwnRack,
-        [gone = gone_, joined = joined_](auto&, net::Call& call) -> Task<proto::Done> {
-          if (*gone) throw Error(Error::kConflict, "it is gone");
-          proto::RackView view;
-          proto::Gang& gang = *view.add_gangs();
-          gang.set_id("gang");
-          gang.set_fingerprint_bytes(8);
-          call.connection->tell(view);
-          *joined = call.connection;
-          co_return proto::Done();
-        });
+    leader_.router().on<proto::Join>(net::Allow::kOwnRack,
+                                     [gone = gone_](auto&, net::Call& call) -> Task<proto::Done> {
+                                       if (*gone) throw Error(Error::kConflict, "it is gone");
+                                       proto::RackView view;
+                                       proto::Gang& gang = *view.add_gangs();
+                                       gang.set_id("gang");
+                                       gang.set_fingerprint_bytes(8);
+                                       call.connection->tell(view);
+                                       co_return proto::Done();
+                                     });
     ask_ledger(ElectLeader::TAKE, 0);
     spawn("taking part", member_.run());
     run_until([&] { return !member_.view().gangs().empty(); });
@@ -67,18 +65,11 @@ class Succession : public testing::Test {
     return now();
   }
 
-  // Returns the successor's first report that has itself.
-  proto::RackReport await_successor() {
-    run_until([&] { return member_.find_host("a2") != nullptr; });
-    return members_.sync_rack("a", {});
-  }
-
   Members members_;
   net::Network& leader_ = members_.host("a1");
   ledger::Client& ledger_ = members_.client_of(leader_);
   Member& member_ = members_.member("a2");
   const std::shared_ptr<bool> gone_ = std::make_shared<bool>(false);
-  const std::shared_ptr<net::ConnectionPtr> joined_ = std::make_shared<net::ConnectionPtr>();
 };
 
 TEST_F(Succession, WaitsOutALeaderThatWasNeverChallenged) {
@@ -118,28 +109,6 @@ TEST_F(Succession, DoesNotWaitAgainAfterATakeoverNoticeHasStoodForLong) {
   lull_for_long();                // the same one still stands
   replace_leader();
   EXPECT_THAT(members_.log.text(), testing::HasSubstr("granting in 0 ms"));
-}
-
-TEST_F(Succession, ReportsALeaderThatHasHungUp) {
-  *gone_ = true;
-  (*joined_)->close("its daemon has ended");
-  EXPECT_THAT(await_successor().hung_up(), testing::ElementsAre("a1"));
-}
-
-TEST_F(Succession, DoesNotReportALeaderThatHasFallenSilent) {
-  *gone_ = true;
-  member_.leader()->close("it was silent");
-  EXPECT_THAT(await_successor().hung_up(), testing::IsEmpty());
-}
-
-TEST_F(Succession, OutlivesALeaderThatHasFilledTheListOfUnconfirmedHosts) {
-  proto::RackView view;
-  for (int i = 0; i < 1024; ++i) view.add_unconfirmed(fmt::format("host{}", i));
-  (*joined_)->tell(view);
-  run_until([&] { return !member_.view().unconfirmed().empty(); });
-  *gone_ = true;
-  (*joined_)->close("it has been revoked");
-  EXPECT_THAT(await_successor().hung_up(), testing::Contains("a1"));
 }
 
 }  // namespace

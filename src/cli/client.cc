@@ -115,7 +115,7 @@ Task<> Client::persist(Exchange& exchange) {
     current_ = (current_ + 1) % addresses_.size();
     if (tries % addresses_.size() != 0) continue;
 
-    // The coordinator may be well, and waiting for silent hosts or for a slow power probe.
+    // The coordinator may be well, and waiting for silent hosts.
     if (std::exchange(timed_out, false) && exchange.waits.reply < kLongReply) {
       exchange.waits.reply *= 2;
     }

@@ -26,7 +26,7 @@ log = { level = "info", arrivals = "arrivals" }
 address = "10.0.0.1:7420"
 data_dir = "data"
 tls = { authority = "pki/ca.pem", certificate = "pki/c1.pem", key = "pki/c1.key" }
-control = { api = "10.0.0.1:7443", default_cap = "2.5Gbps", copies = 2, power_probe = ["probe"] }
+control = { api = "10.0.0.1:7443", default_cap = "2.5Gbps", copies = 2 }
 store.members = { c1 = "10.0.0.1:7379" }
 )",
           R"([[vm]]

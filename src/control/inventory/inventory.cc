@@ -48,7 +48,8 @@ Names Inventory::silent_hosts() const {
 Names Inventory::hosts_with(const std::string& uuid) const {
   Names names;
   for (const auto& [name, host] : hosts_) {
-    if (host.listing.domains.contains(uuid)) names.insert(name);
+    if (host.listing.domains.contains(uuid) && (is_current(name) || !is_outdated_about(name, uuid)))
+      names.insert(name);
   }
   return names;
 }

@@ -41,7 +41,9 @@ class Inventory {
   bool is_outdated_about(const std::string& host, const std::string& uuid) const {
     return value_at(hosts_, host).judged_at.contains(uuid);
   }
-  Names hosts_with(const std::string& uuid) const;  // in any state. It looks at every host
+  // The hosts that list the domain in any state, less those that fell silent with such a list. It
+  // looks at every host.
+  Names hosts_with(const std::string& uuid) const;
   const Names& hosts_with_fences() const { return with_fences_; }
   std::map<std::string, Names> doubled() const { return index_.doubled(); }
 

@@ -1,10 +1,5 @@
-// What the coordinator makes of the hosts' inventories, and of the moves that hosts leave open.
-#include <gmock/gmock.h>
-
-#include "control/controllers/record_gc.h"
-#include "control/reconciler.h"
-#include "control/requests/domain_api.h"
-#include "fixture.h"
+// What the coordinator makes of the hosts' inventories.
+#include "domains_fixture.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/questions.h"
 
@@ -15,62 +10,6 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-// kSource runs the domain web, and kDestination is the one host of r2 that has libvirt.
-class DomainsTest : public CoordinatorTest {
- protected:
-  inline static const std::string kSource = "r3-h02", kDestination = "r2-h02", kThird = "r1-h02";
-
-  void test(const std::function<Task<>()>& body) {
-    CoordinatorTest::test([&]() -> Task<> {
-      for (const auto* host : {&kSource, &kDestination, &kThird})
-        co_await racks_->add_libvirt(*host);
-      co_await coordinator().catch_up();
-      racks_->start_domain(kSource, "web", 1, kGuest);
-      co_await eventually(
-          [&] { return vm().host() == kSource && cluster().inventory.silent_hosts().empty(); });
-      co_await body();
-    });
-  }
-
-  ClusterView& cluster() { return coordinator().reconciler()->cluster; }
-  api::Vm vm(const std::string& name = "web") {
-    const api::VmList list = guest_api().list_vms();
-    const auto found = std::ranges::find(list.vms(), name, &api::Vm::name);
-    return found == list.vms().end() ? api::Vm() : *found;
-  }
-  Task<> look_at(std::string host) {
-    const Names hosts{host};
-    co_await cluster().inventory.look_at(hosts);
-  }
-  Task<api::SettledVm> settle_on(const std::string& host) {
-    api::SettleVm request;
-    request.set_name("web");
-    request.set_host(host);
-    co_return co_await DomainApi(coordinator()).settle(request, "ada");
-  }
-  Task<api::Drain> start_until_committed() {
-    racks_->hold_settling = true;
-    const api::Drain started = co_await start(request("r3", "r2"));
-    co_await eventually([&] { return !cluster().records.unsettled_hosts().empty(); });
-    co_return started;
-  }
-  // Both ends have the domain shut off, and the file of a move of which the store has never heard.
-  Task<> fence_both_ends() {
-    proto::Inventory::Fence fence;
-    fence.set_move(77);
-    fence.set_guest("web");
-    fence.set_uuid(SimulatedRacks::uuid(1));
-    fence.set_source(kSource);
-    fence.set_destination(kDestination);
-    for (const auto* host : {&kSource, &kDestination}) {
-      racks_->start_domain(*host, "web", 1, kGuest);
-      racks_->libvirt(*host).domains[fence.uuid()].set_state(proto::Inventory::Domain::SHUT_OFF);
-      racks_->libvirt(*host).fences = {fence};
-      co_await look_at(*host);
-    }
-  }
-};
 
 TEST_F(DomainsTest, ADomainIsListedAndTakesRoomWithoutARecord) {
   test([&]() -> Task<> {
@@ -174,6 +113,7 @@ TEST_F(DomainsTest, NoOtherHostCanRenameOrHideADomainThatIsLeaving) {
     const api::Drain done = co_await finish(started);
     EXPECT_TRUE(done.safe_to_switch_off());
     EXPECT_EQ(done.moves().guests(), 1);
+    racks_->libvirt(kThird).domains.erase(SimulatedRacks::uuid(2));
     co_await eventually([&] { return !vm().last_error().empty(); });
     EXPECT_THAT(vm().last_error(), HasSubstr("runs on both r1-h02 and r2-h02"));
     EXPECT_THAT((co_await cluster_api().status()).doubled_guests(), ElementsAre("web"));
@@ -283,106 +223,6 @@ TEST_F(DomainsTest, AWithdrawnOrderOpensNoMove) {
     co_await cordon(kDestination, false);
     co_await finish(started);
     EXPECT_THAT(cluster().records.moves_of(started.id()), ElementsAre(testing::Ne(move)));
-  });
-}
-
-TEST_F(DomainsTest, ConfirmOffReturnsTheDomainOfALostWinner) {
-  test([&]() -> Task<> {
-    racks_->hold_syncs = true;
-    const api::Drain started = co_await start(request("r3", "r2"));
-    co_await eventually([&] { return vm().host() == kDestination; });
-    co_await go_away(kDestination);
-    const auto has_command = HasSubstr("gangway host confirm-off " + kDestination);
-    EXPECT_THAT(vm().last_error(), has_command);
-    EXPECT_THAT(coordinator().reconciler()->progress(started.id()).stranded(),
-                ElementsAre(testing::Property(&api::Straggler::reason, has_command)));
-    co_await eventually([&] { return events("stranded") == 1; });
-    co_await confirm_off(kDestination);
-    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
-    EXPECT_EQ(events("returned"), 1);
-
-    // The verdict outlasts its drain, for as long as the loser is off.
-    etcd::Transaction retirement;
-    auto& ledger = control_->ledger;
-    ledger.drains.erase(retirement, started.id(), ledger.drains.revision(started.id()));
-    ledger.retired.put(retirement, started.id(), 0, {});
-    EXPECT_TRUE(co_await cluster().term.write(retirement));
-    co_await gc_records(cluster());
-    co_await racks_->reboot(kDestination);
-    co_await eventually([&] { return cluster().records.unsettled_hosts().empty(); });
-    EXPECT_THAT(racks_->libvirt(kDestination).domains, IsEmpty());
-    co_await gc_records(cluster());
-    co_await eventually([&] { return cluster().records.moves_of(started.id()).empty(); });
-  });
-}
-
-TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
-  test([&]() -> Task<> {
-    racks_->hold_syncs = true;
-    const api::Drain started = co_await start(request("r3", "r2"));
-    co_await eventually([&] { return vm().host() == kDestination; });
-    racks_->start_domain(kThird, "web", 1, kGuest);
-    co_await look_at(kThird);
-    racks_->set_away(kDestination, true);
-    co_await confirm_off(kDestination);
-    EXPECT_THAT((co_await finish(started)).stranded(), IsEmpty());
-    EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
-    EXPECT_EQ(vm().host(), kThird);
-  });
-}
-
-TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
-  test([&]() -> Task<> {
-    racks_->hold_moves = true;
-    co_await start(request("r3", "r2"));
-    co_await eventually([&] { return racks_->moving() == 1; });
-    co_await go_away(kSource);
-    co_await eventually([&] { return events("stranded") == 1; });
-    EXPECT_THAT(vm().last_error(), HasSubstr("gangway host confirm-off " + kSource));
-    EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);
-    EXPECT_EQ(events("settle"), 0);
-    co_await confirm_off(kSource);
-    EXPECT_EQ(vm().state(), "stopped");
-    EXPECT_THAT((co_await cluster_api().status()).unsettled_guests(), ElementsAre("web"));
-  });
-}
-
-TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
-  test([&]() -> Task<> {
-    co_await fence_both_ends();
-    EXPECT_THAT(vm().last_error(), HasSubstr("gangway vm settle web --on HOST"));
-    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
-                ElementsAre(HasSubstr("vm settle")));
-    EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kInvalid);
-    for (int repeat = 0; repeat < 2; ++repeat)
-      EXPECT_FALSE((co_await settle_on(kDestination)).active());
-    EXPECT_THAT(racks_->libvirt(kDestination).fences, IsEmpty());
-    EXPECT_EQ(racks_->libvirt(kDestination).domains.size(), 1);
-    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
-    EXPECT_EQ(events("settle"), 1);
-  });
-}
-
-TEST_F(DomainsTest, ADomainIsNotSettledAwayFromAHostThatRunsItOrCouldStartIt) {
-  test([&]() -> Task<> {
-    co_await fence_both_ends();
-    racks_->start_domain(kDestination, "web", 1, kGuest);
-    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
-    co_await fence_both_ends();
-    racks_->libvirt(kDestination).fences.clear();
-    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
-    EXPECT_THAT(control_->ledger.moves.all(), IsEmpty());
-  });
-}
-
-TEST_F(DomainsTest, OnlyLibvirtStartsOrStopsADomain) {
-  test([&]() -> Task<> {
-    api::VmNames names;
-    names.add_names("web");
-    EXPECT_EQ(co_await failure_of(guest_api().delete_vms(names, "ada")), Error::kConflict);
-    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
-    EXPECT_THAT([&] { guest_api().locate_image("web"); },
-                testing::ThrowsMessage<Error>(HasSubstr("virsh dump")));
   });
 }
 

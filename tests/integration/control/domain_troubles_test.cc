@@ -1,0 +1,136 @@
+// Domains whose moves a lost host or a lost store has left open.
+#include "control/controllers/record_gc.h"
+#include "domains_fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+TEST_F(DomainsTest, ConfirmOffReturnsTheDomainOfALostWinner) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    co_await go_away(kDestination);
+    const auto has_command = HasSubstr("gangway host confirm-off " + kDestination);
+    EXPECT_THAT(vm().last_error(), has_command);
+    EXPECT_THAT(coordinator().reconciler()->progress(started.id()).stranded(),
+                ElementsAre(testing::Property(&api::Straggler::reason, has_command)));
+    co_await eventually([&] { return events("stranded") == 1; });
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
+    EXPECT_EQ(events("returned"), 1);
+
+    // The verdict outlasts its drain, for as long as the loser is off.
+    etcd::Transaction retirement;
+    auto& ledger = control_->ledger;
+    ledger.drains.erase(retirement, started.id(), ledger.drains.revision(started.id()));
+    ledger.retired.put(retirement, started.id(), 0, {});
+    EXPECT_TRUE(co_await cluster().term.write(retirement));
+    co_await gc_records(cluster());
+    co_await racks_->reboot(kDestination);
+    co_await eventually([&] { return cluster().records.unsettled_hosts().empty(); });
+    EXPECT_THAT(racks_->libvirt(kDestination).domains, IsEmpty());
+    co_await gc_records(cluster());
+    co_await eventually([&] { return cluster().records.moves_of(started.id()).empty(); });
+  });
+}
+
+TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await look_at(kThird);
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).stranded(), IsEmpty());
+    EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
+    EXPECT_EQ(vm().host(), kThird);
+  });
+}
+
+TEST_F(DomainsTest, TheLoserOfAnEarlierMoveHasNotTakenTheDomainOn) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    proto::MoveRecord earlier;
+    *earlier.mutable_domain()->mutable_definition() =
+        racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await look_at(kThird);
+    co_await go_away(kThird);
+    earlier.set_id(77);
+    earlier.set_guest("web");
+    earlier.set_source(kSource);
+    earlier.set_destination(kThird);
+    earlier.mutable_domain()->set_keeper(kSource);
+    co_await store_.put(control_->ledger.moves.key(ledger::move_name(77)),
+                        earlier.SerializeAsString());
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
+  });
+}
+
+TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    co_await go_away(kSource);
+    co_await eventually([&] { return events("stranded") == 1; });
+    EXPECT_THAT(vm().last_error(), HasSubstr("gangway host confirm-off " + kSource));
+    EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);
+    EXPECT_EQ(events("settle"), 0);
+    co_await confirm_off(kSource);
+    EXPECT_EQ(vm().state(), "stopped");
+    EXPECT_THAT((co_await cluster_api().status()).unsettled_guests(), ElementsAre("web"));
+  });
+}
+
+TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
+  test([&]() -> Task<> {
+    co_await fence_both_ends();
+    EXPECT_THAT(vm().last_error(), HasSubstr("gangway vm settle web --on HOST"));
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                ElementsAre(HasSubstr("vm settle")));
+    EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kInvalid);
+    for (int repeat = 0; repeat < 2; ++repeat)
+      EXPECT_FALSE((co_await settle_on(kDestination)).active());
+    EXPECT_THAT(racks_->libvirt(kDestination).fences, IsEmpty());
+    EXPECT_EQ(racks_->libvirt(kDestination).domains.size(), 1);
+    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    EXPECT_EQ(events("settle"), 1);
+  });
+}
+
+TEST_F(DomainsTest, ADomainIsNotSettledAwayFromAHostThatRunsItOrCouldStartIt) {
+  test([&]() -> Task<> {
+    co_await fence_both_ends();
+    racks_->start_domain(kDestination, "web", 1, kGuest);
+    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
+    co_await fence_both_ends();
+    racks_->libvirt(kDestination).fences.clear();
+    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
+    EXPECT_THAT(control_->ledger.moves.all(), IsEmpty());
+  });
+}
+
+TEST_F(DomainsTest, OnlyLibvirtStartsOrStopsADomain) {
+  test([&]() -> Task<> {
+    api::VmNames names;
+    names.add_names("web");
+    EXPECT_EQ(co_await failure_of(guest_api().delete_vms(names, "ada")), Error::kConflict);
+    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
+    EXPECT_THAT([&] { guest_api().locate_image("web"); },
+                testing::ThrowsMessage<Error>(HasSubstr("virsh dump")));
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -328,6 +328,11 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   request.mutable_open()->set_signature(order.signature());
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;
+  if (domain.has_definition()) {
+    request.mutable_confirm()->set_move(order.id());
+    request.mutable_confirm()->set_has_begun(true);
+    co_await change(order.destination(), order.guest(), request);
+  }
 
   const auto cordoned = to.sync_request.cordoned();  // at the worst, the image is synced at once
   max_moving_ = std::max(max_moving_, ++moving_);

@@ -16,11 +16,11 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
   const std::string& other = keeper == move.source() ? move.destination() : move.source();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
   trouble.is_down = cluster.fencing.is_known_off(keeper);
-  if (!move.domain().source_is_fenced()) {
+  trouble.can_settle = move.domain().source_is_fenced();
+  if (!trouble.can_settle) {
     trouble.text = fmt::format(
         "{0} has it, and fell silent as its move began or ended; if {0} is gone for good, define "
-        "it "
-        "elsewhere from `gangway vm definition {1}`",
+        "it elsewhere from `gangway vm definition {1}`",
         keeper, move.guest());
     return trouble;
   }
@@ -37,11 +37,13 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
   return trouble;
 }
 
-// An administrator may have started it elsewhere, or a later move may have taken it there.
-bool is_elsewhere(const Records& records, const proto::MoveRecord& move) {
-  const proto::GuestRecord* guest = records.guest(move.guest());
-  return guest != nullptr && guest->owner() != move.domain().keeper() &&
-         guest->definition().libvirt().uuid() == move.domain().definition().libvirt().uuid();
+// An administrator may have defined it elsewhere, or a later move may have taken it there.
+bool is_elsewhere(const ClusterView& cluster, const proto::MoveRecord& move) {
+  const std::string& uuid = move.domain().definition().libvirt().uuid();
+  Names hosts = cluster.inventory.owners_of(uuid);
+  hosts.erase(move.domain().keeper());
+  std::erase_if(hosts, [&](auto& host) { return cluster.inventory.is_outdated_about(host, uuid); });
+  return !hosts.empty() || !cluster.records.moving_as(uuid).empty();
 }
 
 bool is_logged(const Records& records, const Event& event) {
@@ -68,18 +70,27 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
                      guest.owner(), move.source())});
   }
   for (const std::string& host : records.unsettled_hosts()) {
-    if (!cluster.racks.unreachable(host)) continue;
+    if (!cluster.racks.unreachable(host) || records.rack_of(host).empty()) continue;
     std::map<std::string, const proto::MoveRecord*> latest;  // by guest
     for (const proto::MoveRecord* move : records.unsettled_on(host)) {
       const proto::MoveRecord*& known = latest[move->guest()];
       if (known == nullptr || known->decided_unix_ms() < move->decided_unix_ms()) known = move;
     }
     for (const auto& [guest, move] : latest) {
-      if (move->domain().keeper() == host && !is_elsewhere(records, *move))
+      if (move->domain().keeper() == host && !is_elsewhere(cluster, *move))
         troubles.push_back(with_lost_keeper(cluster, *move));
     }
   }
   return troubles;
+}
+
+std::string why_a_domain_is_left(const ClusterView& cluster, const proto::DrainRecord& drain) {
+  for (const Trouble& trouble : find_stranded(cluster)) {
+    if (cluster.records.covers(drain, trouble.host) &&
+        (trouble.can_settle || trouble.drain == drain.gang().id()))
+      return fmt::format("{}: {}", trouble.domain.name(), trouble.text);
+  }
+  return "";
 }
 
 void add_stranded(const ClusterView& cluster, api::Drain& drain) {

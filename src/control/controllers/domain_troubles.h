@@ -8,13 +8,17 @@ namespace gangway::control {
 struct Trouble {
   proto::GuestDefinition domain;
   std::string host;
-  std::string drain;     // if it is known
-  std::string text;      // with the command that helps
-  bool is_down = false;  // it is known not to run
+  std::string drain;       // if it is known
+  std::string text;        // with the command that helps
+  bool is_down = false;    // it is known not to run
+  bool can_settle = true;  // otherwise only its host's return, or `host forget`, ends this
 };
 
 // The domains that are with a host which was lost in their move.
 std::vector<Trouble> find_stranded(const ClusterView& cluster);
+// Why one of those keeps a drain's places from being safe, or empty. One that no command can bring
+// out counts only against the drain that was moving it.
+std::string why_a_domain_is_left(const ClusterView& cluster, const proto::DrainRecord& drain);
 void add_stranded(const ClusterView& cluster, api::Drain& drain);
 
 // Whether the store will never give the host a verdict on this move file.

@@ -21,18 +21,6 @@ constexpr Duration kIdleTimeout = 90s;
 constexpr Duration kAskInterval = 5s;
 static_assert(kIdleTimeout + 2 * kAskInterval < StallClock::kLimit);
 
-// Whether the host lists the domain only because of a move or a migration that did not bring it.
-bool is_left_from_a_move(const ClusterView& cluster, const std::string& uuid,
-                         const std::string& host) {
-  const Listing& listing = cluster.inventory.listing(host);
-  const auto is_about_it = [&](const proto::MoveRecord* move) {
-    return move->domain().definition().libvirt().uuid() == uuid;
-  };
-  return listing.domains.at(uuid).state == proto::Inventory::Domain::ARRIVING ||
-         std::ranges::count(listing.fences, uuid, &proto::Inventory::Fence::uuid) > 0 ||
-         std::ranges::any_of(cluster.records.unsettled_on(host), is_about_it);
-}
-
 }  // namespace
 
 void UncommittedMoves::step(const Changes& changes) {
@@ -86,8 +74,8 @@ void UncommittedMoves::reconcile_domain(const std::string& name, const proto::Gu
   const MoveRecord& move = guest.uncommitted().move();
   if (cluster_.fencing.is_known_off(guest.owner())) {
     const std::string& uuid = guest.definition().libvirt().uuid();
-    for (const std::string& host : cluster_.inventory.hosts_with(uuid)) {
-      if (host == move.source() || is_left_from_a_move(cluster_, uuid, host)) continue;
+    for (const std::string& host : cluster_.inventory.owners_of(uuid)) {
+      if (host == move.source()) continue;
       if (cluster_.inventory.is_outdated_about(host, uuid)) return;  // its list is on its way
       const std::string reason =
           fmt::format("{} is off, and others have taken it to {}", guest.owner(), host);

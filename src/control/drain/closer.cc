@@ -1,5 +1,6 @@
 #include "control/drain/closer.h"
 
+#include "control/controllers/domain_troubles.h"
 #include "control/drain/progress.h"
 #include "control/drain/report.h"
 #include "control/drain/resend_counter.h"
@@ -111,6 +112,7 @@ Task<> Closer::close() {
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
   const bool is_sure = cluster_.ledger.hosts.unreadable().empty() &&
+                       why_a_domain_is_left(cluster_, record).empty() &&
                        std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
                          return cluster_.ledger.unreadable_record_about(host).empty() &&
                                 (cluster_.inventory.knows(host) || evidence.off.contains(host));

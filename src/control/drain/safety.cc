@@ -115,6 +115,7 @@ Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::Dr
 std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
                          const SafetyEvidence& evidence) {
   std::string reason = why_not_emptied(cluster.records, drain);
+  if (reason.empty()) reason = why_a_domain_is_left(cluster, drain);
   if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
   if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;

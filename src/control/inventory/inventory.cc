@@ -46,12 +46,34 @@ Names Inventory::silent_hosts() const {
 }
 
 Names Inventory::hosts_with(const std::string& uuid) const {
-  Names names;
-  for (const auto& [name, host] : hosts_) {
-    if (host.listing.domains.contains(uuid) && (is_current(name) || !is_outdated_about(name, uuid)))
-      names.insert(name);
+  Names hosts = value_at(listed_by_, uuid);
+  std::erase_if(hosts,
+                [&](auto& host) { return !is_current(host) && is_outdated_about(host, uuid); });
+  return hosts;
+}
+
+Names Inventory::owners_of(const std::string& uuid) const {
+  const auto is_about_it = [&](const proto::MoveRecord* move) {
+    return move->domain().definition().libvirt().uuid() == uuid;
+  };
+  Names hosts = hosts_with(uuid);
+  std::erase_if(hosts, [&](const std::string& host) {
+    return listing(host).domains.at(uuid).state == proto::Inventory::Domain::ARRIVING ||
+           std::ranges::count(listing(host).fences, uuid, &proto::Inventory::Fence::uuid) > 0 ||
+           std::ranges::any_of(records_.unsettled_on(host), is_about_it);
+  });
+  return hosts;
+}
+
+void Inventory::set_listing(const std::string& name, Listing listing) {
+  for (const auto& [uuid, domain] : hosts_[name].listing.domains) {
+    listed_by_[uuid].erase(name);
+    if (listed_by_[uuid].empty()) listed_by_.erase(uuid);
   }
-  return names;
+  for (const auto& [uuid, domain] : listing.domains) listed_by_[uuid].insert(name);
+  with_fences_.erase(name);
+  if (!listing.fences.empty()) with_fences_.insert(name);
+  hosts_[name].listing = std::move(listing);
 }
 
 Task<> Inventory::await_loaded() {
@@ -89,10 +111,10 @@ void Inventory::follow_host(const std::string& name) {
   due_[name] = now();
   Host& host = hosts_[name];
   const proto::HostRecord& record = value_at(records_.ledger.hosts.all(), name).record;
-  if (record.has_libvirt() && record.boot_id() == host.boot_id && !fencing_.is_known_off(name))
-    return;
-  index_.replace(name, {});
-  with_fences_.erase(name);
+  const bool is_same_boot = record.boot_id() == host.boot_id && !fencing_.is_known_off(name);
+  if (!is_same_boot || !record.has_libvirt()) index_.replace(name, {});
+  if (is_same_boot && records_.may_run_domains(name)) return;
+  set_listing(name, {});
   host = {.judged_at = std::move(host.judged_at), .not_before = host.not_before};
 }
 
@@ -170,14 +192,14 @@ void Inventory::absorb(const proto::LibvirtAnswer& answer, Time asked) {
   host.error.clear();
   ListedGuests guests;
   try {
-    std::tie(host.listing, guests) = read_listing(answer);
+    auto read = read_listing(answer);
+    set_listing(name, std::move(read.first));
+    guests = std::move(read.second);
   } catch (const Error& error) {
     host.error = error.what();
     return;
   }
   if (!records_.has_libvirt(name)) return;  // Gangway cannot move its domains
-  with_fences_.erase(name);
-  if (!host.listing.fences.empty()) with_fences_.insert(name);
 
   std::erase_if(host.judged_at, [&](const auto& entry) { return entry.second < asked; });
   for (const auto& [uuid, at] : host.judged_at) guests.erase(uuid);

@@ -41,9 +41,10 @@ class Inventory {
   bool is_outdated_about(const std::string& host, const std::string& uuid) const {
     return value_at(hosts_, host).judged_at.contains(uuid);
   }
-  // The hosts that list the domain in any state, less those that fell silent with such a list. It
-  // looks at every host.
+  // The hosts that list the domain in any state, less those that are silent and outdated about it.
   Names hosts_with(const std::string& uuid) const;
+  // Those, less the hosts that have it only for a move or a migration which has not ended there.
+  Names owners_of(const std::string& uuid) const;
   const Names& hosts_with_fences() const { return with_fences_; }
   std::map<std::string, Names> doubled() const { return index_.doubled(); }
 
@@ -59,6 +60,7 @@ class Inventory {
 
   bool is_current(const std::string& host) const;
   bool is_outdated(const std::string& host) const;
+  void set_listing(const std::string& name, Listing listing);
   void follow_host(const std::string& name);
   Task<> fetch_in_turn(std::string name, std::string rack);
   Task<size_t> fetch(std::string name, Duration timeout);  // returns the answer's bytes
@@ -70,8 +72,9 @@ class Inventory {
   const Fencing& fencing_;
   DomainIndex index_{records_, std::bind_front(&Inventory::is_current, this)};
   absl::node_hash_map<std::string, Host> hosts_;
-  std::map<std::string, Time> due_;      // by host: when to compare its digests again
-  std::map<std::string, int> fetching_;  // by rack
+  std::map<std::string, Time> due_;                    // by host: when to compare its digests again
+  std::map<std::string, int> fetching_;                // by rack
+  absl::node_hash_map<std::string, Names> listed_by_;  // by UUID
   Names with_fences_;
   const Time began_ = now();
   bool is_loaded_ = false;

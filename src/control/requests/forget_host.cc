@@ -21,7 +21,7 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
     throw Error(Error::kConflict, "the store's record {} is unreadable, and may need {}", key,
                 host);
   for (const Trouble& trouble : find_stranded(cluster)) {
-    if (trouble.host == host)
+    if (trouble.host == host && trouble.can_settle)
       throw Error(Error::kConflict, "{} needs {}: {}", trouble.domain.name(), host, trouble.text);
   }
   for (const std::string& name : cluster.ledger.guests_of(host)) {

@@ -80,7 +80,7 @@ TEST_F(DomainsTest, TheLoserOfAnEarlierMoveHasNotTakenTheDomainOn) {
 TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
   test([&]() -> Task<> {
     racks_->hold_moves = true;
-    co_await start(request("r3", "r2"));
+    const api::Drain started = co_await start(request("r3", "r2"));
     co_await eventually([&] { return racks_->moving() == 1; });
     co_await go_away(kSource);
     co_await eventually([&] { return events("stranded") == 1; });
@@ -90,6 +90,12 @@ TEST_F(DomainsTest, AKeeperThatIsOnlySilentKeepsItsDomain) {
     co_await confirm_off(kSource);
     EXPECT_EQ(vm().state(), "stopped");
     EXPECT_THAT((co_await cluster_api().status()).unsettled_guests(), ElementsAre("web"));
+    const api::Drain done = co_await finish(started);
+    EXPECT_EQ(done.result(), proto::DrainRecord::INCOMPLETE);
+    EXPECT_THAT(done.not_safe_because(), HasSubstr("gangway vm settle web --on " + kDestination));
+    api::ForgetHost forget;
+    forget.set_host(kSource);
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(forget, "ada")), Error::kConflict);
   });
 }
 

@@ -112,15 +112,15 @@ def test_lists_say_which_hosts_are_silent(lab):
 
     def is_told():
         listed = lab.gangway("vm", "list", "--json")
-        running = [vm["name"] for vm in json.loads(listed.stdout) if vm["state"] == "running"]
-        return running == ["db"] and SOURCE in listed.stderr
+        certain = [vm["name"] for vm in json.loads(listed.stdout) if SOURCE not in vm["note"]]
+        return certain == ["db"] and SOURCE in listed.stderr
 
     lab.command("strike", "kill", SOURCE)
     wait_for(is_told)
     lab.command("strike", "kill", "coordinator")  # the next has never had that host's list
     wait_for(is_told)
     lab.command("undo")
-    wait_for(lambda: lab.vms().get("web", {}).get("state") == "running")
+    wait_for(lambda: lab.vms().get("web", {}).get("note") == "")
     wait_for(lambda: not lab.gangway("vm", "list").stderr)
 
 

@@ -46,7 +46,6 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     domains["suspended"].suspend()
     domains["grown"].attachDevice(DIMM)
     domains["migrated"].migrateToURI3(fleet.uris[FIRST], {}, MIGRATE)
-    wait_for(lambda: "the ledger still has it on" in fleet.log(FIRST))
     lab.command("undo", "kill")
 
     renamed = wait_for(lambda: [name for name in lab.vms() if name.startswith("new_name")])[0]
@@ -65,7 +64,7 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     assert fleet.domain(now["grown"], "grown").maxMemory() == 160 << 10
     assert lab.vms()["restarted"]["tenant"] == "acme"
 
-    # The answer is libvirt's: the ledger has this domain on another host.
+    # The answer is libvirt's: this domain also runs on another host.
     drain = json.loads(lab.gangway("drains", "list", "--json").stdout)[0]["id"]
     fleet.connection(SOURCE).createXML(fleet.domain(FIRST, "migrated").XMLDesc())
     said = lab.gangway("drains", "watch", drain, status=3).stdout
@@ -99,16 +98,17 @@ def test_namesakes_are_told_apart_and_never_meet(lab):
     fleet.start(FIRST, "web")
     fleet.wait_until_listed({"web": FIRST})
     uuid = fleet.start(SOURCE, "web").UUIDString()
-    second = wait_for(lambda: [name for name in fleet.running() if name != "web"])[0]
+    wait_for(lambda: len(fleet.running()) == 2)
+    second, first = sorted(fleet.running(), key=fleet.running().get)
     assert lab.vms()[second]["uuid"] == uuid
     transient = fleet.connection(SOURCE).createXML(xml("transient"))
-    fleet.wait_until_listed({"web": FIRST, second: SOURCE, transient.name(): SOURCE})
+    fleet.wait_until_listed({first: FIRST, second: SOURCE, transient.name(): SOURCE})
 
     fleet.drain("r01")
     assert fleet.copies("web") == {FIRST: RUNNING, SECOND: RUNNING}
     assert fleet.domain(SECOND, "web").UUIDString() == uuid
     assert list(fleet.copies("transient").values()) == [Copy("running", False, False)]
-    assert lab.vms()[second]["epoch"] == 2
+    assert lab.vms()[second]["host"] == SECOND
     assert "of firmware and other small RAM blocks" in lab.gangway("drains", "report").stdout
 
 

@@ -1,7 +1,6 @@
 """The two copies of a move, while a daemon is down between the root and the commit."""
 
 import contextlib
-import os
 import shutil
 import signal
 import subprocess
@@ -310,7 +309,7 @@ def test_an_emulated_guests_pause_is_reported_whole_though_its_destination_dies_
     lab.up(scenario(vms(count=1), hosts=(1, 3)))
     with emulated_guest_paused(lab, "web-0001") as drain:
         destination = lab.vms()["web-0001"]["destination"]
-        note = lab.layout.host(destination).run_dir / "web-0001.arrival"
+        run_dir = lab.layout.host(destination).run_dir
         arriving = [
             pid
             for pid in processes.descendants(int(lab.layout.reaper_pid.read_text()))
@@ -318,17 +317,17 @@ def test_an_emulated_guests_pause_is_reported_whole_though_its_destination_dies_
             and pid != lab.log("web-0001")[0]["pid"]
         ]
         processes.send(arriving, signal.SIGSTOP)
-    wait_for(note.exists)  # the root has arrived
+    wait_for(lambda: any(run_dir.glob("*/paused-since")))  # the root has arrived
     began = time.monotonic()
-    draft = Path(f"{note}.new")
-    os.mkfifo(draft)  # which stops the daemon just before the resume
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set("web-0001", "committed", None)  # just before the resume
     processes.send(arriving, signal.SIGCONT)
     wait_for(lambda: lab.vms()["web-0001"]["host"] == destination)
     lab.command("strike", "kill", destination)
-    draft.unlink()
     wait_for(lambda: "to report that it runs there" in str(ask(lab, "drains", "list")))
     assert drain.poll() is None and lab.log("web-0001")[-1]["event"] == "pause"
     at_least = time.monotonic() - began
+    breakpoints.release("web-0001", "committed", None)
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     (move,) = moves(lab)

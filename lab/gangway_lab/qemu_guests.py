@@ -15,6 +15,7 @@ from .errors import LabError
 from .layout import guest_parts, read_lines
 
 _TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
+_LOST_TIMER = "Possible timer handling issue"  # as Linux says after 21 s
 
 
 def check_available():
@@ -52,7 +53,7 @@ def checks(layout, name):
     return re.findall(r"check (\w+) (ok|FAILED)", console)
 
 
-def wait_for_checks(layout, guests, rounds=1):
+def wait_for_checks(layout, guests, rounds=1, meanwhile=lambda: None):
     """Those that have, from now, reported on each of their jobs that many times."""
     before = {guest.name: len(checks(layout, guest.name)) for guest in guests}
 
@@ -62,12 +63,28 @@ def wait_for_checks(layout, guests, rounds=1):
 
     deadline = time.monotonic() + _TIMEOUT
     while not all(map(reported, guests)) and time.monotonic() < deadline:
+        meanwhile()
         time.sleep(0.2)
     return [guest for guest in guests if reported(guest)]
 
 
 def wait_until_working(layout, guests):
-    working = wait_for_checks(layout, guests)
+    reset = set()
+
+    def reset_hung_boots():
+        """With two emulated processors, one now and then loses its timer as Linux boots."""
+        for guest in guests:
+            console = layout.guest_console(guest.name).read_text(errors="replace")
+            if (
+                guest.name not in reset
+                and _LOST_TIMER in console
+                and not checks(layout, guest.name)
+            ):
+                print(f"lab: {guest.name} hangs in its boot; resetting it", flush=True)
+                libvirt_host.virsh(layout.host(guest.host), "reset", guest.name)
+                reset.add(guest.name)
+
+    working = wait_for_checks(layout, guests, meanwhile=reset_hung_boots)
     for guest in guests:
         if guest not in working:
             raise LabError(f"{guest.name} did not boot; see {layout.guest_console(guest.name)}")

@@ -48,14 +48,20 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
         lab.gangway("uncordon", "r01")
         guest, path = Guest(fleet, name), images / f"{name}.img"
         own = path.stat()
-        return guest, path, own, images / f".gangway-{guest.domain.UUIDString()}-{own.st_ino}"
+        pattern = f".gangway-{guest.domain.UUIDString()}-{own.st_ino}-{'?' * 16}"
+
+        def link():
+            (found,) = images.glob(pattern)
+            return found
+
+        return guest, path, own, link
 
     def check_as_without_a_move(guest, path, own, link, rack):
         wait_for(lambda: guest.states() == {rack: "running"}, 120)
         assert writes_to(lab, guest.name, own)
         wait_for(lambda: path.read_bytes().startswith(b"restored"), 120)
-        assert os.path.samestat(link.stat(), own)
-        link.unlink()
+        assert os.path.samestat(link().stat(), own)
+        link().unlink()
 
     # Before the source's QEMU opens it again.
     guest, path, own, link = begin("early")
@@ -78,12 +84,11 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
 
     # With no link, the guest must not run.
     guest, path, own, link = begin("linkless")
-    link.touch()
     with drain_held(lab, "linkless", "stopping") as drain:
+        link().unlink()
         replace(path)
     assert drain.wait(300) == 3
     kept = wait_for(lambda: re.search(r"own image is (/proc/\S+)", fleet.log(SOURCE)), 120)[1]
-    link.unlink()
     assert not list(images.glob(".gangway-*"))
     if "GANGWAY_LAB_OVERLAY" in os.environ:  # that QEMU keeps its images open
         wait_for(lambda: guest.states() == {"r01": "running"}, 120)

@@ -73,11 +73,11 @@ def test_what_an_earlier_move_has_left_beside_an_image_does_not_take_its_place(l
     fleet, images = patient_fleet(lab), lab.layout.guests
     guest, path = Guest(fleet, "web"), images / "web.img"
     own = path.stat()
-    link = images / f".gangway-{guest.domain.UUIDString()}-{own.st_ino}"
+    link = images / f".gangway-{guest.domain.UUIDString()}-{own.st_ino}-0123456789abcdef"
     link.with_name(f"{link.name}-replacement").write_text("of long ago")
     fleet.drain("r01")
     assert os.path.samestat(path.stat(), own) and writes_to(lab, "web", own)
-    wait_for(lambda: not link.exists(), 120)
+    wait_for(lambda: path.stat().st_nlink == 1, 120)
     assert [each.read_text() for each in images.glob(".gangway-*")] == ["of long ago"]
 
 
@@ -97,7 +97,7 @@ def test_a_start_by_hand_removes_the_link_that_a_lost_source_has_left(lab):
     path = images / "web.img"
     path.write_bytes(bytes(1 << 20))
     domain = fleet.connection(SOURCE).defineXML(xml("web", devices=disk(path)))
-    link = images / f".gangway-{domain.UUIDString()}-{path.stat().st_ino}"
+    link = images / f".gangway-{domain.UUIDString()}-{path.stat().st_ino}-0123456789abcdef"
     os.link(path, link)
     domain.create()
     fleet.wait_until_listed({"web": SOURCE})

@@ -268,7 +268,9 @@ def test_a_domain_can_be_started_without_a_lost_host_which_is_fenced_if_it_retur
 
     def advice():
         texts = (event["text"] for event in lab.events(GUEST))
-        return re.search(rf"gangway (vm settle {GUEST} --on [\w-]+)", " ".join(texts))
+        return re.search(
+            rf"gangway (vm settle {GUEST} --on [\w-]+|vm definition {GUEST})", " ".join(texts)
+        )
 
     with Observer(lab, GUEST) as observer:
         move = Move(lab, observer)
@@ -279,7 +281,10 @@ def test_a_domain_can_be_started_without_a_lost_host_which_is_fenced_if_it_retur
         wait_for(lambda: move_files(lab) <= {lost})
         if set(observer.hosts.copies(GUEST)) == {lost}:
             assert status == 3
-            lab.gangway(*wait_for(advice)[1].split())
+            lab.gangway("host", "confirm-off", lost)  # the lab's own may not have come yet
+            command = wait_for(advice)[1].split()
+            assert "settle" in command
+            lab.gangway(*command)
         host, state = observer.wait_until_in_one_place(True, ("running", "shut off"), off=[lost])
         assert observer.boots() == 1
         if state == "shut off":

@@ -88,7 +88,7 @@ def test_the_definition_of_the_last_move_is_printed_with_its_date_and_nothing_bo
     fleet = Fleet(lab)
     uuid = fleet.start(SOURCE, "web", "<title>a &amp; b</title>", autostart=True).UUIDString()
     fleet.wait_until_listed({"web": SOURCE})
-    assert "virsh dumpxml" in lab.gangway("vm", "definition", "web", status=1).stderr
+    assert "virsh dumpxml" in lab.gangway("vm", "definition", "web", status=2).stderr
     fleet.drain("r01")
     host = fleet.wait_until_at_rest("web", AUTOSTARTED)
     fleet.cut_power(host)

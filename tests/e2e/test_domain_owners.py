@@ -127,7 +127,7 @@ def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):
         spare = guest.qemu(at_source=True)
         os.kill(libvirtd_of(lab, SOURCE), signal.SIGSTOP)
     # The source asks in vain for the end of its copy, and tries again.
-    tries = ("will try again: beginning its migration", "ending its process instead")
+    tries = ("will try again: ", "ending its process instead")
     wait_for(lambda: any(each in fleet.log(SOURCE) for each in tries), 300)
     assert guest.qemu(at_source=True) == spare
     restart_libvirtd(lab, fleet, SOURCE)

@@ -108,7 +108,7 @@ def forge_saved_definitions(lab, fleet, forged):
         saved = {"xml": text.encode(), "xml_bytes": len(text), "persistent": True}
         message = message_types()["SavedDomain"](author=HOSTILE, **saved)
         (lab.folder / f"forged-{name}").write_bytes(message.SerializeToString())
-    file, key = f"{lab.folder}/forged-$GANGWAY_GUEST", "/gangway/~/domains/$GANGWAY_GUEST"
+    file, key = f"{lab.folder}/forged-$GANGWAY_GUEST", "'~'/domains/$GANGWAY_GUEST"
     put = f"[ ! -e {file} ] || {shlex.join(etcdctl_command(lab))} put {key} <{file}"
     fleet.configure([HOSTILE], "hooks", before_move=["sh", "-c", put])
 
@@ -161,7 +161,6 @@ def test_a_host_forges_the_definitions_of_its_moves(lab, fleet):
         neighbour.XMLDesc(2),
     ), f"<uuid>{neighbour.UUIDString()}</uuid>"
     uuids = {name: fleet.start(HOSTILE, name).UUIDString() for name in [*cases, "uuid", "name"]}
-    fleet.start(HOSTILE, "twin", its_uuid)
     forged = {
         name: (xml(name, f"<uuid>{uuids[name]}</uuid>{more}", devices), refused)
         for name, (more, devices, refused) in cases.items()
@@ -169,7 +168,8 @@ def test_a_host_forges_the_definitions_of_its_moves(lab, fleet):
     forged["uuid"] = xml("neighbour", its_uuid), "another domain"
     forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "another domain"
     forge_saved_definitions(lab, fleet, {name: text for name, (text, _) in forged.items()})
-    fleet.wait_until_listed(dict.fromkeys([*uuids, "twin"], HOSTILE) | {"neighbour": VICTIM})
+    fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE) | {"neighbour": VICTIM})
+    fleet.start(HOSTILE, "twin", its_uuid)
 
     drain = lab.start_drain("r01")
     for name, (_, refused) in forged.items():

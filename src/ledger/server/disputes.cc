@@ -65,8 +65,12 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   if (const proto::StoreMark* accepted = ledger.former.find(kAcceptedAt))
     stamp.mutable_latest()->set_accepted_in(accepted->era());
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
-  const bool too_early =
-      mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));
+  // Domains have no records, so a host with libvirt stands for them.
+  const auto has_guests = [&] {
+    const auto has_libvirt = [](const auto& host) { return host.second.record.has_libvirt(); };
+    return !ledger.guests.all().empty() || std::ranges::any_of(ledger.hosts.all(), has_libvirt);
+  };
+  const bool too_early = mark.store() == 0 && (!has_guests() || is_on_probation(ledger));
   stamp.set_keep(!too_early && !is_disputed(ledger));
   const proto::DisputeRecord* dispute = ledger.disputes.find(caller);
   if (dispute != nullptr && dispute->has_mark()) stamp.set_keep(dispute->accepted());

@@ -166,7 +166,7 @@ def test_a_host_forges_the_definitions_of_its_moves(lab, fleet):
         for name, (more, devices, refused) in cases.items()
     }
     forged["uuid"] = xml("neighbour", its_uuid), "another domain"
-    forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "another domain"
+    forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "is already defined"
     forge_saved_definitions(lab, fleet, {name: text for name, (text, _) in forged.items()})
     fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE) | {"neighbour": VICTIM})
     fleet.start(HOSTILE, "twin", its_uuid)
@@ -290,5 +290,5 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
     lab.gangway("drains", "watch", status=3)
     files[1].write_bytes(files[0].read_bytes())
     fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), PRECIOUS])  # a template
-    fleet.drain("r01", status=3)
-    wait_for(lambda: fleet.running().get("reader") == VICTIM)
+    said = fleet.drain("r01", status=3)
+    assert fleet.running()["reader"] == VICTIM, said

@@ -234,7 +234,7 @@ def test_libvirtd_outlives_a_daemon_that_dies_as_it_opens_the_latch(lab):
     assert drain.wait(300) == 0
 
 
-def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_can_resume(lab):
+def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_is_resumed(lab):
     fleet = Fleet(lab)
     with open(with_disk(lab, fleet, "db")) as holder:
         lock = lambda _: keep_writers_out(holder)
@@ -248,7 +248,9 @@ def test_a_domain_that_may_have_run_waits_at_its_destination_until_it_can_resume
             memory.seek(end - (8 << 20))
             memory.write(b"it has run")
         lab.command("undo", "kill")
-        wait_for(lambda: fleet.log(destination).count("it may have run here") >= 2)
+        wait_for(lambda: any("virsh resume" in event["text"] for event in lab.events("db")))
     assert drain.wait(300) == 0
+    assert fleet.copy(destination, "db").state == "paused"  # somebody may have suspended it
+    fleet.domain(destination, "db").resume()
     wait_for(lambda: fleet.copies("db") == {destination: RUNNING})
     assert resumes_on(lab, "db", SOURCE) == before and boots(lab, "db") == 1

@@ -103,7 +103,9 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
     } else {
       spdlog::warn("will try again: {}: guest={}", error->what(), guest);
     }
+    if (!retrying_.insert(guest).second) co_return;  // or each request would add a chain of retries
     co_await sleep(unmanaged ? kUnmanagedRetryDelay : 1s);
+    retrying_.erase(guest);
     reconcile_soon(guest);
   });
 }

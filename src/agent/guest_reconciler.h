@@ -70,6 +70,7 @@ class GuestReconciler {
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
   std::set<std::string> unsettled_;
+  std::set<std::string> retrying_;
   bool has_missed_records_ = false;  // reconcile_all() has, since some were unreadable
 };
 

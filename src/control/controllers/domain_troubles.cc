@@ -144,6 +144,11 @@ std::map<std::string, Trouble> find_troubles(const ClusterView& cluster) {
   return troubles;
 }
 
+std::string describe_doubled(const Names& hosts) {
+  return fmt::format("it runs on both {}; stop one copy with `virsh destroy`",
+                     fmt::join(hosts, " and "));
+}
+
 void DomainTroubles::step() {
   if (now() < next_step_ || !cluster_.is_polled()) return;
   next_step_ = now() + kStepInterval;
@@ -152,14 +157,18 @@ void DomainTroubles::step() {
       cluster_.racks.request_reconcile(host, move->guest());
   }
   const auto earlier = std::exchange(logged_, {});
-  for (const Trouble& trouble : find_stranded(cluster_)) {
-    const std::string& name = trouble.domain.name();
-    const Event event{
-        .kind = "stranded", .subject = name, .drain = trouble.drain, .text = trouble.text};
-    logged_[name] = trouble.text;
-    if (value_at(earlier, name) != trouble.text && !is_logged(cluster_.records, event))
+  const auto log = [&](const Event& event) {
+    logged_.emplace(event.subject, event.text);
+    if (!earlier.contains({event.subject, event.text}) && !is_logged(cluster_.records, event))
       cluster_.term.announce(event);
-  }
+  };
+  for (const Trouble& each : find_stranded(cluster_))
+    log({.kind = "stranded",
+         .subject = each.domain.name(),
+         .drain = each.drain,
+         .text = each.text});
+  for (const auto& [guest, hosts] : cluster_.inventory.doubled())
+    log({.kind = "doubled", .subject = guest, .text = describe_doubled(hosts)});
 }
 
 }  // namespace gangway::control

@@ -29,7 +29,10 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster);
 
 std::map<std::string, Trouble> find_troubles(const ClusterView& cluster);  // of both, by guest
 
-// Reminds the ends of decided moves to settle, and logs an event for each stranded domain.
+std::string describe_doubled(const Names& hosts);  // that run one domain
+
+// Reminds the ends of decided moves to settle, and logs an event for each stranded or doubled
+// domain.
 class DomainTroubles {
  public:
   explicit DomainTroubles(ClusterView& cluster) : cluster_(cluster) {}
@@ -38,7 +41,7 @@ class DomainTroubles {
  private:
   ClusterView& cluster_;
   Time next_step_;
-  std::map<std::string, std::string> logged_;  // by guest
+  std::set<std::pair<std::string, std::string>> logged_;  // guests and texts
 };
 
 }  // namespace gangway::control

@@ -162,8 +162,7 @@ api::VmList describe_guests(const ClusterView& cluster) {
     if (trouble && trouble.mapped().domain.libvirt().uuid() == vm.uuid())
       vm.set_last_error(trouble.mapped().text);
     if (const Names& hosts = value_at(doubled, vm.name()); !hosts.empty()) {
-      vm.set_last_error(fmt::format("it runs on both {}; stop one copy with `virsh destroy`",
-                                    fmt::join(hosts, " and ")));
+      vm.set_last_error(describe_doubled(hosts));
     }
   }
   for (const auto& [name, trouble] : troubles) {

@@ -117,6 +117,7 @@ TEST_F(DomainsTest, NoOtherHostCanRenameOrHideADomainThatIsLeaving) {
     co_await eventually([&] { return !vm().last_error().empty(); });
     EXPECT_THAT(vm().last_error(), HasSubstr("runs on both r1-h02 and r2-h02"));
     EXPECT_THAT((co_await cluster_api().status()).doubled_guests(), ElementsAre("web"));
+    co_await eventually([&] { return events("doubled") == 1; });
   });
 }
 

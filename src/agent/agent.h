@@ -35,6 +35,7 @@ class Agent {
  public:
   Agent(net::Network& network, Settings settings);
   Task<> run();
+  MoveFiles* move_files() { return domains_ ? &domains_->files() : nullptr; }
 
  private:
   std::unique_ptr<Domains> open_domains();

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "control/old_domains.h"
 #include "control/reconciler.h"
 
 namespace gangway::control {
@@ -186,6 +187,9 @@ Task<> Coordinator::publish_settings() {
 }
 
 Task<> Coordinator::run() {
+  ledger::WatchCache& cache = records_.ledger.cache;
+  co_await cache.changed().until([&] { return cache.revision() != 0; });
+  refuse_old_moves(records_);  // at once, while the other control hosts can still finish them
   spawn("standing by", stand_by(network_, records_, election_));
   spawn("publishing this host's settings", publish_settings());
   for (;;) {
@@ -193,6 +197,7 @@ Task<> Coordinator::run() {
     adopt_safest_settings();
     const auto reconciler =
         std::make_shared<Reconciler>(settings_, records_, election_, term, network_);
+    co_await convert_old_domains(reconciler->cluster);
     reconciler_ = reconciler;
     co_await reconciler->serve();
     reconciler_.reset();

@@ -5,9 +5,11 @@
 #include "agent/agent.h"
 #include "api/metrics.h"
 #include "base/pool.h"
+#include "daemon/old_notes.h"
 #include "daemon/roles.h"
 #include "guest/memory.h"
 #include "libvirt/host/host.h"
+#include "libvirt/host/start_hook.h"
 
 namespace gangway::daemon {
 namespace {
@@ -53,6 +55,11 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                host.rack, config.address);
   if (const guest::Doubt& doubt = guest::probe_tracking()) {
     spdlog::warn("every pause here will read all of its guest's memory: {}", *doubt);
+  }
+  // Only now is it certain that no old daemon runs, since it would have the port.
+  if (agent::MoveFiles* files = agent.move_files()) {
+    const ledger::Self self{config.name, config.boot_id};
+    co_await convert_old_notes("/", host.run_dir, self, *files, libvirt::write_start_hook);
   }
   co_await agent.run();
 }

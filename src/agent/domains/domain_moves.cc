@@ -162,6 +162,8 @@ Task<bool> DomainMoves::settle(std::string guest) {
     if (record.definition().has_libvirt() && record.definition().name() == guest)
       moves.insert(record.first_instance());
   }
+  // A verdict of the upgrade may know neither the name nor the UUID in its file.
+  for (const auto& [uuid, file] : parts_.files.all()) moves.erase(file.move());
   for (const uint64_t move : moves) {
     const auto record = co_await parts_.ledger.confirm(guest, MoveId{move});
     // A file that cannot be read may be this move's, and the verdict must outlast it.

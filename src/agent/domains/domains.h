@@ -16,6 +16,7 @@ class Domains {
 
   void route(rack::Member& member, const std::string& answer_key);
   void watch(rack::Member& member);  // once the guests are adopted
+  MoveFiles& files() { return parts_.files; }
   DomainMoves& moves() { return moves_; }
   const Inventory& inventory() const { return parts_.inventory; }
 

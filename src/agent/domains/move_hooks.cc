@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/names.h"
 #include "base/pool.h"
+#include "ledger/rules/upgrade.h"
 
 namespace gangway::agent {
 namespace {
@@ -55,7 +56,7 @@ std::string MoveHooks::foresee_veto() const {
 }
 
 Task<> MoveHooks::after_move(proto::MoveFile move, std::string host) {
-  if (settings_.after_move.empty()) co_return;
+  if (settings_.after_move.empty() || ledger::is_of_upgrade(move)) co_return;
   std::vector<std::string> environment = environment_of(move);
   environment.push_back("GANGWAY_HOST=" + host);
   environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()            ? "stopped"

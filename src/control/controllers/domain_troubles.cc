@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "ledger/rules/uncommitted.h"
+#include "ledger/rules/upgrade.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -16,7 +17,17 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
   const std::string& other = keeper == move.source() ? move.destination() : move.source();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
   trouble.is_down = cluster.fencing.is_known_off(keeper);
-  trouble.can_settle = move.domain().source_is_fenced();
+  trouble.awaits_upgrade = ledger::is_of_upgrade(move);
+  trouble.can_settle = move.domain().source_is_fenced() && !trouble.awaits_upgrade;
+  if (trouble.awaits_upgrade) {
+    trouble.text = fmt::format("{} has it, and has not answered since the upgrade", keeper);
+    if (!move.domain().source_is_fenced()) return trouble;
+    trouble.text += fmt::format(
+        "; to run it elsewhere, confirm {0} off, define it there from `gangway vm definition {1}`, "
+        "and run `gangway vm settle {1} --on HOST`",
+        keeper, move.guest());
+    return trouble;
+  }
   if (!trouble.can_settle) {
     trouble.text = fmt::format(
         "{0} has it, and fell silent as its move began or ended; if {0} is gone for good, define "
@@ -162,11 +173,13 @@ void DomainTroubles::step() {
     if (!earlier.contains({event.subject, event.text}) && !is_logged(cluster_.records, event))
       cluster_.term.announce(event);
   };
-  for (const Trouble& each : find_stranded(cluster_))
+  for (const Trouble& each : find_stranded(cluster_)) {
+    if (each.awaits_upgrade && !each.is_down) continue;
     log({.kind = "stranded",
          .subject = each.domain.name(),
          .drain = each.drain,
          .text = each.text});
+  }
   for (const auto& [guest, hosts] : cluster_.inventory.doubled())
     log({.kind = "doubled", .subject = guest, .text = describe_doubled(hosts)});
 }

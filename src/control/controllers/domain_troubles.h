@@ -8,10 +8,11 @@ namespace gangway::control {
 struct Trouble {
   proto::GuestDefinition domain;
   std::string host;
-  std::string drain;       // if it is known
-  std::string text;        // with the command that helps
-  bool is_down = false;    // it is known not to run
-  bool can_settle = true;  // otherwise only its host's return, or `host forget`, ends this
+  std::string drain;            // if it is known
+  std::string text;             // with the command that helps
+  bool is_down = false;         // it is known not to run
+  bool can_settle = true;       // otherwise only its host's return, or `host forget`, ends this
+  bool awaits_upgrade = false;  // of its host; it was in no move
 };
 
 // The domains that are with a host which was lost in their move.

@@ -1,5 +1,6 @@
 #include "control/requests/accepted_store.h"
 
+#include "control/old_domains.h"
 namespace gangway::control {
 namespace {
 
@@ -74,6 +75,7 @@ std::string or_insist(const std::string& awaited, const proto::GuestRecord& gues
 }  // namespace
 
 Task<> drop_moves_of_domains(ClusterView& cluster, std::string actor) {
+  co_await drop_old_verdicts(cluster);
   const auto& guests = cluster.ledger.guests;
   Names names = cluster.records.moving();
   names.merge(Names(cluster.records.uncommitted()));

@@ -1,0 +1,201 @@
+#include "control/old_domains.h"
+
+#include <ranges>
+
+#include "ledger/rules/upgrade.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::GuestRecord;
+
+constexpr size_t kWritesAtOnce = 100;
+constexpr Duration kRetryInterval = 1s;
+
+// A new record has its move's id for a first instance.
+bool is_old(const GuestRecord& guest) {
+  const uint64_t move = guest.move().id() | guest.uncommitted().move().id();
+  return guest.definition().has_libvirt() && (move == 0 || move != guest.first_instance());
+}
+
+std::vector<GuestRecord> old_records(const Records& records) {
+  std::vector<GuestRecord> found;
+  for (const auto& [name, stored] : records.ledger.guests.all()) {
+    if (is_old(stored.record)) found.push_back(stored.record);
+  }
+  return found;
+}
+
+proto::OldDomainRecord lost_fields_of(const GuestRecord& guest) {
+  proto::OldDomainRecord old;
+  old.ParseFromString(guest.SerializeAsString());
+  return old;
+}
+
+// Why the record does not show which host has the domain, or an empty text.
+std::string doubt_about(const Records& records, const GuestRecord& guest) {
+  constexpr int kMigrated = 3;
+  const proto::OldDomainRecord old = lost_fields_of(guest);
+  if (guest.state() == GuestRecord::DELETING) return "its record was being deleted";
+  if (guest.state() == GuestRecord::BOOTING && old.restart().home() != guest.owner())
+    return "it was being restarted on " + guest.owner();
+  if (!old.also_runs_on().empty() || old.restart().origin() == kMigrated)
+    return "others had migrated it from " + guest.owner();
+  const proto::PowerRecord& power = value_at(records.ledger.power.all(), guest.owner()).record;
+  if (guest.restart().has_from_backup() ||
+      (power.has_from_backup() && power.boot_id() == guest.boot_id())) {
+    return "its record was from a backup";
+  }
+  return "";
+}
+
+void stage_verdict(const Records& records, etcd::Transaction& to, const std::string& host,
+                   const GuestRecord& guest) {
+  proto::MoveRecord move;
+  move.set_id(ledger::upgrade_move_id(host, guest.first_instance()));
+  move.set_guest(guest.definition().name());
+  move.set_source(host);
+  move.set_destination(host);
+  move.set_outcome(proto::MoveRecord::NEVER_OPENED);
+  move.set_decided_unix_ms(unix_ms());
+  proto::Verdict& verdict = *move.mutable_domain();
+  *verdict.mutable_definition() = guest.definition();
+  proto::LibvirtDomain& domain = *verdict.mutable_definition()->mutable_libvirt();
+  domain.Clear();
+  domain.set_uuid(guest.definition().libvirt().uuid());
+  domain.set_name(guest.definition().libvirt().name());
+  verdict.set_keeper(guest.owner());
+  verdict.add_unsettled(host);
+  const proto::OldDomainRecord old = lost_fields_of(guest);
+  verdict.set_source_is_fenced(
+      host == guest.owner() && guest.definition().libvirt().manager().empty() &&
+      !old.definition().libvirt().starts_unasked() && !old.restart().is_unguarded());
+  records.ledger.moves.overwrite(to, ledger::move_name(move.id()), move);
+}
+
+// Stages each name, in transactions that are full or have an event.
+Task<> write_each(
+    ClusterView& cluster, std::vector<std::string> names,
+    std::function<std::optional<Event>(etcd::Transaction&, const std::string&)> stage) {
+  for (size_t next = 0; next < names.size();) {
+    etcd::Transaction transaction;
+    std::optional<Event> event;
+    while (next < names.size() && !event && transaction.writes.size() < kWritesAtOnce)
+      event = stage(transaction, names[next++]);
+    if (!co_await cluster.term.write(std::move(transaction), event))
+      throw Error(Error::kUnknown, "a record has just changed");
+  }
+}
+
+std::vector<std::string> names_in(const auto& table) {
+  const auto names = std::views::keys(table.all());
+  return {names.begin(), names.end()};
+}
+
+// A leftover outlasts the record of a domain that was shut down where it had gone. But a record
+// that is only unreadable may have been in doubt.
+Task<> convert_leftovers(ClusterView& cluster) {
+  const Records& records = cluster.records;
+  std::map<uint64_t, GuestRecord> lives;
+  for (const GuestRecord& guest : old_records(records)) lives[guest.first_instance()] = guest;
+  const auto stage = [&](etcd::Transaction& to, const std::string& name) -> std::optional<Event> {
+    records.old_leftovers.erase(to, name, records.old_leftovers.revision(name));
+    const std::string host = name.substr(0, name.find('/')), life = name.substr(name.find('/') + 1);
+    const auto [entry, is_gone] = lives.try_emplace(std::strtoull(life.c_str(), nullptr, 16));
+    GuestRecord& guest = entry->second;
+    guest.set_first_instance(entry->first);
+    if (is_gone) guest.mutable_definition()->set_name(life);
+    if (guest.owner().empty() && !records.ledger.guests.unreadable().empty()) return {};
+    if (guest.owner() != host && doubt_about(records, guest).empty())
+      stage_verdict(records, to, host, guest);
+    return {};
+  };
+  co_await write_each(cluster, names_in(records.old_leftovers), stage);
+}
+
+std::optional<Event> stage_record(const Records& records, etcd::Transaction& to,
+                                  const std::string& name) {
+  const auto& [guest, revision] = value_at(records.ledger.guests.all(), name);
+  if (!is_old(guest)) return {};
+  records.ledger.guests.erase(to, name, revision);  // its saved definition stays
+  Event event{.kind = "upgrade", .subject = name};
+  if (const std::string doubt = doubt_about(records, guest); !doubt.empty()) {
+    event.text = fmt::format(
+        "{}, so no host starts it; find out which has it, and run `gangway vm settle {} --on HOST`",
+        doubt, name);
+    return event;
+  }
+  stage_verdict(records, to, guest.owner(), guest);
+  if (guest.state() == GuestRecord::RUNNING && guest.starting() == GuestRecord::RUNNING) return {};
+  event.text = fmt::format(
+      "it was not known to run, and Gangway no longer restarts domains; start it with virsh on {}, "
+      "or see `gangway vm definition --help`",
+      guest.owner());
+  return event;
+}
+
+// An old control daemon would let old hosts write new records, and finish moves.
+Task<> require_no_old_control(ClusterView& cluster) {
+  for (const auto& [host, stored] : std::map(cluster.records.settings.all())) {
+    net::ConnectionPtr answered;
+    const auto error =
+        co_await try_await(cluster.network.dial(host, stored.record.address()), answered);
+    if (answered) answered->close("it has answered");
+    if (error && error->kind() == Error::kDenied) throw Error(*error);
+  }
+}
+
+Task<> convert(ClusterView& cluster) {
+  const Records& records = cluster.records;
+  co_await require_no_old_control(cluster);
+  co_await cluster.ledger.cache.catch_up();
+  refuse_old_moves(records);
+  co_await convert_leftovers(cluster);  // first, since they are judged by the records
+  co_await write_each(cluster, names_in(cluster.ledger.guests),
+                      std::bind_front(stage_record, std::cref(records)));
+  const auto erase = [&](etcd::Transaction& to, const std::string& host) -> std::optional<Event> {
+    records.old_take_ups.erase(to, host, records.old_take_ups.revision(host));
+    return {};
+  };
+  co_await write_each(cluster, names_in(records.old_take_ups), erase);
+}
+
+}  // namespace
+
+void refuse_old_moves(const Records& records) {
+  for (const auto& [name, stored] : records.ledger.guests.all()) {
+    const GuestRecord& guest = stored.record;
+    if (!is_old(guest) || (!guest.has_move() && !guest.has_uncommitted())) continue;
+    throw Error(Error::kInvalid,
+                "the earlier release is still moving {}. Let that release finish or cancel its "
+                "drain, and then upgrade. If this store is from a backup, delete its record {}",
+                name, records.ledger.guests.key(name));
+  }
+}
+
+Task<> convert_old_domains(ClusterView& cluster) {
+  const Records& records = cluster.records;
+  while (!cluster.term.over() &&
+         !(old_records(records).empty() && records.old_leftovers.all().empty() &&
+           records.old_take_ups.all().empty())) {
+    refuse_old_moves(records);
+    if (const auto error = co_await try_await(convert(cluster))) {
+      spdlog::warn("the upgrade of the domains' records waits: {}", error->what());
+      co_await sleep(kRetryInterval);
+    }
+  }
+}
+
+Task<> drop_old_verdicts(ClusterView& cluster) {
+  const ledger::Ledger& ledger = cluster.ledger;
+  const auto drop = [&](etcd::Transaction& to, const std::string& name) -> std::optional<Event> {
+    const auto& [move, revision] = value_at(ledger.moves.all(), name);
+    if (move.outcome() == proto::MoveRecord::NEVER_OPENED && move.has_domain() &&
+        ledger::is_of_upgrade(move))
+      ledger.moves.erase(to, name, revision);
+    return {};
+  };
+  co_await write_each(cluster, names_in(ledger.moves), drop);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,18 @@
+// How the hosts and the coordinator name the verdicts of the upgrade: see control/old_domains.h.
+#pragma once
+
+#include "proto/ledger.pb.h"
+
+namespace gangway::ledger {
+
+// The id of the move that stands for a host's note of a domain.
+inline uint64_t upgrade_move_id(std::string_view host, uint64_t first_instance) {
+  uint64_t id = first_instance;
+  for (const unsigned char letter : host) id = (id ^ letter) * 0x100000001b3;
+  return id;
+}
+
+// Such a move has only one end.
+inline bool is_of_upgrade(const auto& move) { return move.source() == move.destination(); }
+
+}  // namespace gangway::ledger

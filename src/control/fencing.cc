@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kAnswerTimeout = 5s;
+constexpr Duration kReturnWait = 5s;
 constexpr Duration kKnockTimeout = 200ms;  // it delays each answer about a drain with a dead host
 
 }  // namespace
@@ -38,8 +39,24 @@ bool Fencing::is_known_off(const std::string& host) const {
 }
 
 Task<bool> Fencing::is_off_now(std::string host) {
-  if (!is_known_off(host) || co_await knock(host)) co_return false;
-  co_return !term_.over() && is_known_off(host);
+  if (!is_known_off(host)) co_return false;
+  if (!co_await knock(host)) co_return !term_.over() && is_known_off(host);
+  if (!std::exchange(boots_[host].has_power_again, true)) boots_[host].changed = now();
+  co_return false;
+}
+
+void Fencing::note_boot(const std::string& host) {
+  const std::string& id = value_at(ledger_.hosts.all(), host).record.boot_id();
+  if (Boot& boot = boots_[host]; boot.id != id)
+    boot = {.id = id, .changed = boot.id.empty() ? Time::min() : now()};
+}
+
+Task<> Fencing::await_return(std::string host) {
+  note_boot(host);
+  const auto is_over = [&] {
+    return racks_.live(host) || now() >= boots_[host].changed + kReturnWait;
+  };
+  co_await term_.until(is_over, 2 * kReturnWait);
 }
 
 // This path depends on neither the rack's leader nor the host's daemon.
@@ -104,6 +121,7 @@ Task<> Fencing::withdraw_false_proof(std::string host) {
 
 void Fencing::step(const Changes& changes) {
   for (const auto& host : changes.hosts) {
+    note_boot(host);
     if (!racks_.live(host) || power_of(host).boot_id().empty()) continue;
     term_.start("noting that " + host + " is on",
                 [this, host] { return withdraw_false_proof(host); });

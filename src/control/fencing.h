@@ -27,6 +27,8 @@ class Fencing {
   bool is_known_off(const std::string& host) const;
   // The same, unless its address answers. libvirt starts domains on a host whose daemon is down.
   Task<bool> is_off_now(std::string host);
+  // If the host has only just been seen to boot, this waits a few seconds for it to join its rack.
+  Task<> await_return(std::string host);
   // Does nothing if that boot is already known to have ended.
   Task<> confirm_off(std::string host, std::string boot_id, std::string actor);
   // For each host that is not live when a store is accepted: see proto::FromBackup.
@@ -36,6 +38,7 @@ class Fencing {
 
  private:
   const proto::PowerRecord& power_of(const std::string& host) const;  // in its registered boot
+  void note_boot(const std::string& host);
   Task<bool> knock(std::string host);
   Task<bool> answers(std::string host);
   Task<> withdraw_false_proof(std::string host);
@@ -45,6 +48,12 @@ class Fencing {
   LeaderTerm& term_;
   RackLinks& racks_;
   net::Network& network_;
+  struct Boot {
+    std::string id;
+    bool has_power_again = false;  // although this boot was confirmed to have ended
+    Time changed = Time::min();    // either of those
+  };
+  std::map<std::string, Boot> boots_;  // by host
 };
 
 }  // namespace gangway::control

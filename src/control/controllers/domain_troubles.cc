@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/rules/upgrade.h"
 #include "ledger/server/disputes.h"
@@ -88,6 +89,7 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
       if (known == nullptr || known->decided_unix_ms() < move->decided_unix_ms()) known = move;
     }
     for (const auto& [guest, move] : latest) {
+      if (ledger::is_trial(move->domain().definition())) continue;  // nobody wants it back
       if (move->domain().keeper() == host && !is_elsewhere(cluster, *move))
         troubles.push_back(with_lost_keeper(cluster, *move));
     }

@@ -53,12 +53,16 @@ Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
   co_await cluster.inventory.await_loaded();
   SafetyEvidence evidence{.asked = now()};
   TaskGroup questions;
-  questions.start(cluster.inventory.look_at(hosts));
   for (const std::string& host : hosts) {
-    if (!cluster.records.may_run_domains(host) || !cluster.fencing.is_known_off(host)) continue;
+    if (!cluster.records.may_run_domains(host)) continue;
     questions.start([&]() -> Task<> {
-      const bool is_off = co_await cluster.fencing.is_off_now(host);
-      (is_off ? evidence.off : evidence.answering).insert(host);
+      if (cluster.fencing.is_known_off(host)) {
+        const bool is_off = co_await cluster.fencing.is_off_now(host);
+        (is_off ? evidence.off : evidence.answering).insert(host);
+        if (is_off) co_return;
+      }
+      co_await cluster.fencing.await_return(host);
+      co_await cluster.inventory.look_at(host);
     });
   }
   co_await questions.join();

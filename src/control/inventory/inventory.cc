@@ -138,13 +138,9 @@ void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveR
   }
 }
 
-Task<> Inventory::look_at(Names hosts) {
-  TaskGroup looks;
-  for (const std::string& host : hosts) {
-    if (!records_.may_run_domains(host) || !racks_.live(host)) continue;
-    looks.start([&]() -> Task<> { co_await try_await(fetch(host, kLookTimeout)); });
-  }
-  co_await looks.join();
+Task<> Inventory::look_at(std::string host) {
+  if (records_.may_run_domains(host) && racks_.live(host))
+    co_await try_await(fetch(host, kLookTimeout));
 }
 
 Task<> Inventory::fetch_in_turn(std::string name, std::string rack) {

@@ -19,8 +19,8 @@ class Inventory {
   // Must see each change of a domain's MoveRecord at once, since the guest's record goes with it.
   void note_verdict(const proto::MoveRecord* before, const proto::MoveRecord& move);
 
-  // Fetches these hosts' lists now. It waits a few seconds at most for a host.
-  Task<> look_at(Names hosts);
+  // Fetches the host's list now, if it is live. It waits a few seconds at most.
+  Task<> look_at(std::string host);
 
   // Whether the hosts that answer promptly have been asked in this term. It stays true.
   bool is_loaded() const { return is_loaded_; }

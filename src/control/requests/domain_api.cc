@@ -239,8 +239,7 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
     throw Error(Error::kConflict, "{} has not settled {}; see its log, and try again", keeper,
                 name);
   }
-  const Names only_keeper{keeper};
-  co_await cluster.inventory.look_at(only_keeper);
+  co_await cluster.inventory.look_at(keeper);
   const std::string& uuid = last.domain().definition().libvirt().uuid();
   api::SettledVm reply;
   reply.set_uuid(uuid);

@@ -31,10 +31,7 @@ class DomainsTest : public CoordinatorTest {
     const auto found = std::ranges::find(list.vms(), name, &api::Vm::name);
     return found == list.vms().end() ? api::Vm() : *found;
   }
-  Task<> look_at(std::string host) {
-    const Names hosts{host};
-    co_await cluster().inventory.look_at(hosts);
-  }
+  Task<> look_at(std::string host) { return cluster().inventory.look_at(std::move(host)); }
   Task<api::SettledVm> settle_on(const std::string& host) {
     api::SettleVm request;
     request.set_name("web");

@@ -83,6 +83,10 @@ TEST_F(DomainsTest, ARackIsSafeOnlyWhileItsHostsAnswerOrAreKnownToBeOff) {
     EXPECT_THAT(guest_api().list_vms().silent_hosts(), ElementsAre(kSource));
     co_await confirm_off(kSource);
     EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+
+    // A host that has registered a new boot is about to join its rack.
+    co_await racks_->reboot(kSource);
+    EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
   });
 }
 

@@ -54,6 +54,21 @@ def test_a_flag_is_true_or_false(pki, command):
         assert "no coordinator answered" in execute(*words, flag + value, status=1).stderr
 
 
+@pytest.mark.parametrize(
+    "words", ["--to r03 r01 r02", "--to=r03 r01 r02", "--dry-run --to r03 r04 r01 r02"]
+)
+def test_places_that_could_be_destinations_are_refused(pki, words):
+    assert "put those first" in execute(*client(pki), "drain", *words.split(), status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "words", ["r01 r02 --to r03 r04", "--to r03 r01", "--to r03 r04 --dry-run r01 r02"]
+)
+def test_places_that_stand_apart_from_destinations_are_accepted(pki, words):
+    said = execute(*client(pki), "drain", *words.split(), status=1).stderr
+    assert "no coordinator answered" in said
+
+
 @pytest.mark.parametrize("bad", ["no/good=c2", "ca=c2", "c2", "c2=no/good"])
 def test_a_bad_name_has_nothing_issued(pki, bad):
     before = contents(pki)

@@ -213,10 +213,24 @@ void report(Invocation& invocation, const Options& options) {
   set_status(invocation, report.drain());
 }
 
+// CLI11 ends the list after `--to` one word early if PLACE would otherwise be empty.
+void refuse_ambiguous_places(const CLI::App* command, CLI::Option* places, const CLI::Option* to) {
+  places->each([=](const std::string&) {
+    const std::vector<CLI::Option*>& order = command->parse_order();  // an entry for each word
+    const auto first = std::ranges::find(order, places);
+    if (first - order.begin() < 2 || first[-1] != to || first[-2] != to) return;
+    throw Error(Error::kInvalid,
+                "it is unclear which of the names after `--to` are to be emptied; put those first, "
+                "as in `gangway drain PLACE... --to RACK...`");
+  });
+}
+
 void add_start_options(CLI::App* command, Options* options) {
-  command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
-  add_value(command, "--to", "RACK", options->to,
-            "The racks that may take the guests (default: any)");
+  auto* places =
+      command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
+  auto* to = add_value(command, "--to", "RACK", options->to,
+                       "The racks that may take the guests (default: any); give it after PLACE");
+  refuse_ambiguous_places(command, places, to);
   add_value(command, "--cap", "RATE", options->cap,
             "The bandwidth limit on each rack's uplink, such as 25Gbps");
   add_value(command, "--cpu", "CORES", options->cpu,

@@ -236,9 +236,12 @@ std::string describe_outcome(const api::Drain& drain) {
   std::string text =
       fmt::format("\nMoved {} of {} in {}.\n", moves.committed(), counted(moves.guests(), "guest"),
                   seconds(drain.elapsed_seconds()));
-  if (moves.committed() > 0) {
-    text +=
-        fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
+  if (moves.committed() > 0) text += describe_savings(drain.savings());
+  if (moves.committed() > 0 || drain.pause().max_ms() > 0)
+    text += fmt::format("Pauses: {}.\n", pauses(drain.pause()));
+  if (moves.pauses_over_limit() > 0) {
+    text += fmt::format("{} passed the limit; `gangway drains report` lists every move.\n",
+                        counted(moves.pauses_over_limit(), "pause"));
   }
   if (moves.read_in_full() > 0) {
     text += fmt::format("All memory was read in {}; `gangway drains report` says why.\n",

@@ -1,6 +1,7 @@
 // Decides where each leaving guest goes, and in what order. It has no I/O and no clock, so the same
 // problem always gets the same answer. journal/placement.md has the reasoning and the measurements.
 //
+//   place.cc     keeps guests from the hosts that have failed them, and takes the next three steps
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack
 //   schedule.cc  orders the moves, and estimates what each will send
@@ -77,6 +78,8 @@ struct Problem {
     int tried_rack = kNowhere;  // an aborted attempt left some of its pages there
     std::vector<int> avoid;     // hosts, in ascending order
     double source_bytes_per_second = kAmpleSpeed;
+    std::vector<int>
+        failed_on;  // hosts, once for each failure; it goes there only as a last resort
   };
 
   std::vector<Rack> racks;  // sources and destinations

@@ -320,8 +320,4 @@ Assignment search(const Problem& problem) {
   return Search(problem).run();
 }
 
-Placement place(const Problem& problem) {
-  return schedule(problem, spread(problem, search(problem)));
-}
-
 }  // namespace gangway::placement

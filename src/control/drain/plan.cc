@@ -203,6 +203,9 @@ class Planner {
                          .source_bytes_per_second = speed_of(guest.owner())};
     if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
     for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
+    for (const auto& host : waiting.failed_hosts) {
+      if (hosts_.find(host) != kNowhere) mover.failed_on.push_back(hosts_.find(host));
+    }
     Names& unable = unable_.emplace_back();
     for (size_t i = 0; definition.has_libvirt() && i < permitted_.size(); ++i) {
       const auto answer = cluster_.libvirt.judge(definition, permitted_[i]).answer;

@@ -15,7 +15,8 @@ struct PlanRequest {
   struct Waiting {
     std::string guest;
     std::string tried_rack;
-    Names avoid;  // hosts
+    Names avoid;                            // hosts
+    std::vector<std::string> failed_hosts;  // as in RetryPolicy
   };
   struct Underway {  // not to be changed, but the rest must be planned around it
     std::string guest, destination;

@@ -8,6 +8,7 @@ constexpr uint32_t kMaxDeviceWrites = 6;  // each has cost the guest a pause
 constexpr uint32_t kMaxAttempts = 50;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kMaxBackoff = 4s;
+constexpr Duration kBackoffBetweenHosts = 1s;  // so that all attempts fit in StallClock::kLimit
 constexpr std::array<Duration, 3> kSoloRetryDelays = {2s, 8s, 30s};
 constexpr Duration kAvoidance = 10s;
 
@@ -25,7 +26,11 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   bool avoid = false;
   if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
-  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || (same_host && !device_wrote)) {
+  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM ||
+             ((same_host || !failed_hosts_.empty()) && !device_wrote)) {
+    if (!has(failed_hosts_, move.destination()))
+      not_before = std::min(not_before, now() + kBackoffBetweenHosts);
+    failed_hosts_.push_back(move.destination());
     avoid_until_[move.destination()] = now() + kAvoidance;
     avoid = true;
   }

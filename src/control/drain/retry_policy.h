@@ -18,6 +18,9 @@ class RetryPolicy {
   bool note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed);
   void reset_overruns();
   Names hosts_to_avoid() const;
+  // Each host, as often as it has been avoided. A plan tries the others first, however long ago
+  // that was.
+  const std::vector<std::string>& failed_hosts() const { return failed_hosts_; }
   bool needs_solo_retry() const;
   bool given_up() const;  // whatever a plan might say
   std::string why_given_up() const;
@@ -31,6 +34,7 @@ class RetryPolicy {
 
  private:
   std::map<std::string, Time> avoid_until_;
+  std::vector<std::string> failed_hosts_;
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
   uint32_t device_writes_ = 0;

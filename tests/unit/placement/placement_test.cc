@@ -92,6 +92,19 @@ class PlacementTest : public testing::Test {
   uint64_t seed_ = 0;
 };
 
+TEST_F(PlacementTest, AHostThatHasFailedIsTheLastResort) {
+  const int source = add_rack();
+  add_rack(1, 100 * kGuest);
+  add_rack(1, kGuest);
+  add_movers(source, 1, kWeb);
+  add_residents(1, 10, kWeb);
+  EXPECT_EQ(solve().moves.at(0).host, 0);
+  problem_.movers[0].failed_on = {0};
+  EXPECT_EQ(solve().moves.at(0).host, 1);
+  problem_.movers.push_back(problem_.movers[0]);
+  EXPECT_EQ(solve().moves.size(), 2) << "the better host has room for only one";
+}
+
 TEST_F(PlacementTest, NothingToPlaceOrNowhereToPutIt) {
   EXPECT_TRUE(solve().moves.empty());
   add_movers(add_rack(), 3, kWeb);

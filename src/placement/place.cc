@@ -1,0 +1,52 @@
+#include <set>
+
+#include "placement/room.h"
+
+namespace gangway::placement {
+namespace {
+
+// A rack's hosts tend to be set up alike, so after this many the fault is taken for the rack's. A
+// guest does not leave a rack sooner, since its pages would have to cross again.
+constexpr int kFailedHostsForRack = 4;
+
+// Has a mover avoid all hosts but the least suspect of those on which it fits.
+void avoid_failed_hosts(Problem& problem, int number) {
+  Problem::Mover& mover = problem.movers[number];
+  std::vector<int> failed_in_rack(problem.racks.size());
+  for (const int host : std::set(mover.failed_on.begin(), mover.failed_on.end()))
+    ++failed_in_rack[problem.hosts[host].rack];
+  const Room room(problem);
+  std::multimap<std::pair<int, int>, int> by_suspicion;
+  for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+    if (!room.fits(number, host)) continue;
+    const int of_rack = failed_in_rack[problem.hosts[host].rack] / kFailedHostsForRack;
+    by_suspicion.emplace(std::pair(std::ranges::count(mover.failed_on, host), of_rack), host);
+  }
+  for (const auto& [suspicion, host] : by_suspicion) {
+    if (suspicion != by_suspicion.begin()->first) mover.avoid.push_back(host);
+  }
+  std::ranges::sort(mover.avoid);
+}
+
+Placement solve(const Problem& problem) {
+  return schedule(problem, spread(problem, search(problem)));
+}
+
+}  // namespace
+
+Placement place(const Problem& problem) {
+  Problem choosy = problem;
+  for (int mover = 0; mover < std::ssize(problem.movers); ++mover) {
+    if (!problem.movers[mover].failed_on.empty()) avoid_failed_hosts(choosy, mover);
+  }
+  Placement placement = solve(choosy);
+  // Others may have taken the room on a mover's better hosts.
+  bool was_too_choosy = false;
+  for (const int mover : placement.unplaced) {
+    const std::vector<int>& avoid = problem.movers[mover].avoid;
+    was_too_choosy |= std::exchange(choosy.movers[mover].avoid, avoid) != avoid;
+  }
+  return was_too_choosy ? solve(choosy) : placement;
+}
+
+}  // namespace gangway::placement

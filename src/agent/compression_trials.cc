@@ -13,6 +13,8 @@ using page::SimilarityEncoder;
 using Compression = guest::LocalGuest::Compression;
 
 constexpr size_t kPlaces = 128;                 // of a sample
+constexpr size_t kPagesForEachPlace = 1024;     // of a large guest's quick sample
+constexpr double kMaxDrift = 0.2;               // the error that a plan may have
 constexpr size_t kMaxPages = kGiB / kPageSize;  // an encoder forgets bases from further back
 constexpr size_t kReadsForEachCompressed = 16;
 // A new guest changes most, so the time between its trials doubles up to the limit.
@@ -105,14 +107,21 @@ class SimilarityTrial {
 
 }  // namespace
 
-double quick_compressed_share(const guest::Memory& memory) {
-  const Buffer pages = sample(memory, 0, kPlaces, 1);
-  return pages.empty() ? 1 : plain_size(pages) / pages.size();
+QuickSample QuickSample::of(const guest::Memory& memory) {
+  const size_t places = std::clamp(memory.pages() / kPagesForEachPlace, kPlaces, 4 * kPlaces);
+  const Buffer pages = sample(memory, 0, places, 1);
+  if (pages.empty()) return {};
+  return {1.0 * pages.size() / (places * kPageSize), plain_size(pages) / pages.size()};
+}
+
+bool QuickSample::confirms(const Compression& trial) const {
+  return trial.share > 0 && std::abs(size() - trial.sampled_size) <= kMaxDrift * size();
 }
 
 Task<Compression> try_compression(const guest::Memory& memory, std::function<bool()> should_stop) {
   if (!co_await background().run([&] { return repays_effort(memory); })) co_return Compression();
 
+  const QuickSample quick = co_await background().run([&] { return QuickSample::of(memory); });
   // Neighbouring pages compress better together than scattered ones, and a move sends them so.
   double bytes = 0, plain_bytes = 0;
   for (size_t place = 0; place < kPlaces && !should_stop(); ++place) {
@@ -129,7 +138,8 @@ Task<Compression> try_compression(const guest::Memory& memory, std::function<boo
   });
   while (!trial->is_done() && !should_stop()) co_await background().run([&] { trial->step(); });
   co_return Compression{.share = plain_bytes / std::max(bytes, 1.0),
-                        .similarity_saving = trial->saving()};
+                        .similarity_saving = trial->saving(),
+                        .sampled_size = quick.size()};
 }
 
 Task<> keep_trying_compression(const LocalGuests& guests, std::function<bool()> is_draining) {

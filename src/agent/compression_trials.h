@@ -6,9 +6,16 @@
 
 namespace gangway::agent {
 
-// What plain compression leaves of a few scattered pages. It is too high for real memory. Any
-// thread.
-double quick_compressed_share(const guest::Memory& memory);
+// What a few scattered pages say of a guest's memory as it is now.
+struct QuickSample {
+  double nonzero_share = 0;
+  double compressed_share = 1;  // that plain compression leaves of those; too high for real memory
+
+  static QuickSample of(const guest::Memory& memory);  // any thread
+  double size() const { return nonzero_share * compressed_share; }
+  // Whether the memory is still like that on which this trial was made.
+  bool confirms(const guest::LocalGuest::Compression& trial) const;
+};
 
 // Compresses up to 1 GiB of the memory as a move would, in the background. No sample would do: a
 // page's near twins are too few to be in one. Once `should_stop`, it soon returns something

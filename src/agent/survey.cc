@@ -5,35 +5,88 @@
 #include <algorithm>
 
 #include "agent/compression_trials.h"
+#include "guest/tracking/background_hasher.h"
+#include "guest/tracking/spot_check.h"
 #include "move/downtime_budget.h"
 #include "move/pause_forecast.h"
 
 namespace gangway::agent {
 namespace {
 
-proto::GuestSurvey sample(guest::LocalGuest& local_guest, uint64_t one_in) {
-  proto::GuestSurvey found;
-  const uint64_t circle =
-      local_guest.isolated_tenant().empty() ? 0 : page::hash_text(local_guest.isolated_tenant());
-  absl::flat_hash_set<uint32_t> samples;
+using Samples = absl::flat_hash_set<uint32_t>;
+
+constexpr double kMaxOutdatedShare = 0.05;  // a quarter of the error that a plan may have
+constexpr Duration kMaxWork = 400ms;  // to hash, and again to time reads; a drain waits for 1 s
+
+// The sample that stands for a page, unless the page's digest leaves it out.
+class Sampler {
+ public:
+  Sampler(const guest::LocalGuest& local_guest, const proto::Survey& request)
+      : mask_(std::max(request.one_in(), 1U) - 1) {
+    if (!local_guest.isolated_tenant().empty())
+      circle_ = page::hash_text(local_guest.isolated_tenant());
+  }
+
+  std::optional<uint32_t> operator()(const page::Digest& digest) const {
+    const uint64_t value = load<uint64_t>(digest.bytes.data()) ^ circle_;
+    if ((value & mask_) != 0 || digest.is_zero()) return std::nullopt;
+    return value >> 32;
+  }
+
+ private:
+  uint64_t mask_;
+  uint64_t circle_ = 0;
+};
+
+void add_samples(guest::LocalGuest& local_guest, Sampler sampler, proto::GuestSurvey& found) {
+  Samples samples;
   uint64_t hashed = 0;
-  uint64_t unhashed = 0;
+  uint64_t unhashed = 0;  // in swap, or in a file
   for (PageNumber page = 0; page < local_guest.pages(); ++page) {
     const page::Digest& digest = local_guest.table().digest(page);
-    if (digest.is_zero()) {
-      unhashed += local_guest.is_stale(page);
-      continue;
-    }
-    ++hashed;
-    const uint64_t value = load<uint64_t>(digest.bytes.data()) ^ circle;
-    if ((value & (one_in - 1)) == 0) samples.insert(value >> 32);
+    hashed += !digest.is_zero();
+    unhashed += digest.is_zero() && local_guest.is_stale(page);
+    if (const auto sample = sampler(digest)) samples.insert(*sample);
   }
   // Samples of only a part would make the guest look smaller than it is.
   if (unhashed < local_guest.pages() / 4)
     found.mutable_samples()->Add(samples.begin(), samples.end());
-  found.set_guest(local_guest.name());
   found.set_nonzero_pages(hashed + unhashed);
-  return found;
+}
+
+// The wanted samples that a guest could lend: it has their hashes, and still has their content.
+std::vector<uint32_t> find_held(guest::LocalGuest& local_guest, Sampler sampler,
+                                const Samples& wanted) {
+  const page::DigestTable& table = local_guest.table();
+  Samples held;
+  for (PageNumber page = 0; page < table.size(); ++page) {
+    const auto sample = sampler(table.digest(page));
+    if (sample && wanted.contains(*sample) && !held.contains(*sample) &&
+        guest::find_outdated(local_guest.memory(), table, {&page, 1}).empty())
+      held.insert(*sample);
+  }
+  return {held.begin(), held.end()};
+}
+
+// The hashing is not lost: the guest's move would have to do it otherwise.
+Task<proto::GuestSurvey> describe(guest::LocalGuest& local_guest, const proto::Survey& request,
+                                  Time deadline) {
+  proto::GuestSurvey found;
+  found.set_guest(local_guest.name());
+  found.set_dirty_bytes_per_second(local_guest.dirty_bytes_per_second());
+  const auto quick = co_await compute().run([&] { return QuickSample::of(local_guest.memory()); });
+  const guest::LocalGuest::Compression trial = local_guest.compression;
+  found.set_compressed_share(quick.confirms(trial) ? trial.share : quick.compressed_share);
+  found.set_similarity_saving(quick.confirms(trial) ? trial.similarity_saving : 0);
+
+  if (!request.continued()) co_await guest::spot_check(local_guest, kMaxOutdatedShare);
+  if (co_await guest::hash_stale_pages(local_guest, deadline)) {
+    co_await compute().run([&] { add_samples(local_guest, {local_guest, request}, found); });
+  } else {
+    found.set_unfinished(true);
+    found.set_nonzero_pages(quick.nonzero_share * local_guest.pages());
+  }
+  co_return found;
 }
 
 // It reads none of the guest's memory unless the pause would have to.
@@ -60,35 +113,31 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::Fu
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
                                 proto::Survey request, move::FullReads& full_reads) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
-  const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
+  const Samples wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
   std::vector<std::pair<guest::LocalGuest*, proto::GuestSurvey>> described;
+  const Time deadline = now() + kMaxWork;
+  const auto look_at = [&](guest::LocalGuest& local_guest) -> Task<> {
+    const Semaphore::Permit permit = co_await local_guest.lock();
+    if (asked.contains(local_guest.name())) {
+      proto::GuestSurvey found = co_await describe(local_guest, request, deadline);
+      described.emplace_back(&local_guest, std::move(found));
+    }
+    if (wanted.empty()) co_return;
+    const std::vector<uint32_t> held = co_await compute().run(
+        [&] { return find_held(local_guest, {local_guest, request}, wanted); });
+    reply.mutable_held()->Add(held.begin(), held.end());
+  };
   TaskGroup guests;
   for (const auto& local_guest : local_guests) {
-    const bool describe = asked.contains(local_guest->name());
-    if (local_guest->is_leaving() || (!describe && wanted.empty())) continue;
-    guests.start([&, local_guest, describe]() -> Task<> {
-      const Semaphore::Permit permit = co_await local_guest->lock();
-      proto::GuestSurvey found = co_await compute().run(
-          [&] { return sample(*local_guest, std::max(request.one_in(), 1U)); });
-      // A guest whose process has gone must not hide the others.
-      const auto sample_compression = [&] {
-        found.set_compressed_share(quick_compressed_share(local_guest->memory()));
-      };
-      found.set_compressed_share(local_guest->compression.share);
-      if (describe && found.compressed_share() == 0)
-        co_await try_await(compute().run(sample_compression));
-      for (const uint32_t value : found.samples()) {
-        if (wanted.contains(value)) reply.add_held(value);
-      }
-      found.set_dirty_bytes_per_second(local_guest->dirty_bytes_per_second());
-      found.set_similarity_saving(local_guest->compression.similarity_saving);
-      if (describe) described.emplace_back(local_guest.get(), std::move(found));
-    });
+    if (local_guest->is_leaving() || (!asked.contains(local_guest->name()) && wanted.empty()))
+      continue;
+    // A guest whose process has gone must not hide the others.
+    guests.start([&, local_guest]() -> Task<> { co_await try_await(look_at(*local_guest)); });
   }
   co_await guests.join();
   // A forecast may time a read, which the work above would slow down.
-  const Time hurry_from = now() + 500ms;  // a drain waits only a second for its survey
+  const Time hurry_from = now() + kMaxWork;
   for (auto& [local_guest, found] : described) {
     co_await try_await(
         forecast_pause(*local_guest, request.verify_full(), full_reads, hurry_from, found));

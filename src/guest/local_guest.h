@@ -47,6 +47,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   struct Compression {
     double share = 0;  // that plain compression leaves; 0 if a quick sample tells as much
     double similarity_saving = 0;  // a share of that
+    double sampled_size = 0;       // QuickSample::size() at that time
     Time tried_at{};
     Duration interval{};  // until the next trial
   };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "guest/tracking/spot_check.h"
 #include "move/guest_pages.h"
 
 namespace gangway::move {
@@ -24,6 +25,9 @@ constexpr Duration kOverdueInterval = 5ms;
 constexpr Duration kMaxThrottleInVain = 3s;
 // After this long, a move no longer waits for other pauses to finish reading.
 constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
+// Pages with outdated hashes miss the first round, and its account of the progress. To hash a guest
+// again costs a twentieth of its move's CPU, which fewer of them than this would not repay.
+constexpr double kMaxOutdatedShare = 0.125;
 
 }  // namespace
 
@@ -36,6 +40,7 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
       preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination) {}
 
 Task<> Precopy::begin(std::string guest) {
+  co_await guest::spot_check(guest_, kMaxOutdatedShare);
   guest::Departure& departure = guest_.vmm().departure();
   proto::BeginMove begin;
   begin.set_id(move_);

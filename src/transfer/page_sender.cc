@@ -101,7 +101,8 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
   std::ranges::copy_if(batch, std::back_inserter(stale),
                        [&](PageNumber page) { return source_->stale()[page]; });
   for (const PageNumber page : co_await source_->rehash(stale, priority_)) {
-    unsent_.set(page);
+    const bool was_taken_for_zero = !unsent_.test_set(page) && !offered_[page];
+    counts_.set_zero(counts_.zero() - was_taken_for_zero);
   }
 
   std::vector<PageNumber> named;
@@ -109,12 +110,12 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
   for (const PageNumber page : batch) {
     if (!unsent_.test_set(page, false)) continue;
     const bool again = offered_[page];
+    counts_.set_offered_again(counts_.offered_again() + again);
     if (source_->table().digest(page).is_zero()) {
       counts_.set_zero(counts_.zero() + 1);
       if (again) zeros.push_back(page);
     } else {
       counts_.set_offered(counts_.offered() + 1);
-      counts_.set_offered_again(counts_.offered_again() + again);
       offered_.set(page);
       named.push_back(page);
     }

@@ -268,7 +268,10 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     guest.set_suggested_pause_us(2 * guest.min_pause_us());
     guest.set_nonzero_pages(guest.samples_size() * request.one_in());
     guest.set_compressed_share(kind_of(name).compressed_share);
+    guest.set_unfinished(surveys_until_hashed > 0);
+    if (guest.unfinished()) guest.clear_samples();
   }
+  surveys_until_hashed -= surveys_until_hashed > 0;
   for (const placement::Sample sample : request.wanted()) {
     if (held_in(rack).contains(sample / kMaxParts)) reply.add_held(sample);
   }

@@ -196,7 +196,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   const SafetyEvidence evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
   Survey survey(cluster);
   TaskGroup questions;
-  questions.start(survey.take(drain, cluster.records.guests_in(drain)));
+  questions.start(survey.take(drain, cluster.records.guests_in(drain), /*patience=*/INFINITY));
   questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });

@@ -5,6 +5,9 @@ namespace {
 
 // A guest sent to the wrong rack costs about as long as this, so the survey is worth waiting for.
 constexpr Duration kSurveyWait = 1s;
+// Hosts that say that they are hashing get this share of the drain's time. Without samples one
+// drain took 89 s in place of 53.
+constexpr double kPatienceForHashing = 0.05;
 // Longer than one question may take. Those about other guests may follow each other without end.
 constexpr Duration kLibvirtWait = 20s;
 constexpr Duration kSurveyAgain = 3s;
@@ -65,7 +68,7 @@ void Replanner::consider_surveying() {
 
 Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::string> doubtful) {
   if (!unknown.empty()) {
-    co_await try_await(state_.survey.take(state_.record, unknown));
+    co_await try_await(state_.survey.take(state_.record, unknown, kPatienceForHashing));
     spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
                  format_duration(now() - *surveying_since_), state_.id());
     state_.invalidate_plan();
@@ -82,7 +85,8 @@ Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::stri
 }
 
 bool Replanner::awaits_survey() const {
-  return surveying_since_ && now() < *surveying_since_ + kSurveyWait;
+  return surveying_since_ && (now() < *surveying_since_ + kSurveyWait ||
+                              (!has_started() && state_.survey.awaits_hashing()));
 }
 
 bool Replanner::is_worth_correcting() const {
@@ -139,7 +143,7 @@ PlanRequest Replanner::plan_request() const {
       request.underway.push_back({name, entry.destination, entry.bytes_left()});
     } else if (entry.stage == Stage::kWaiting && !entry.retry.given_up()) {
       request.waiting.push_back({name, cluster_.records.rack_of(entry.retry.last_destination),
-                                 entry.retry.hosts_to_avoid()});
+                                 entry.retry.hosts_to_avoid(), entry.retry.failed_hosts()});
     }
   }
   return request;

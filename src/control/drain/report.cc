@@ -46,7 +46,10 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
   const uint64_t plainly_compressed = pages.page_bytes() + pages.similarity_saved_bytes();
   savings.set_compression_bytes(crossed - std::min(crossed, plainly_compressed));
   savings.set_similarity_bytes(pages.similarity_saved_bytes());
-  savings.set_rewritten_bytes(pages.offered_again() * kPageSize);
+  // A page that had changed before it was pulled was offered twice, but arrived only once.
+  const uint64_t arrived = pages.found_on_host() + pages.found_in_rack() + pages.crossed();
+  const uint64_t in_vain = pages.offered() - std::min(pages.offered(), arrived);
+  savings.set_rewritten_bytes((std::max(pages.offered_again(), in_vain) - in_vain) * kPageSize);
   savings.set_retried_bytes(wire_bytes - pages.wire_bytes());
   savings.set_wire_bytes(wire_bytes);
   return savings;

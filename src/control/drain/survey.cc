@@ -1,5 +1,7 @@
 #include "control/drain/survey.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/pool.h"
 #include "ledger/rules/questions.h"
 
@@ -7,6 +9,8 @@ namespace gangway::control {
 namespace {
 
 constexpr Duration kTimeout = 4s;
+// A host needs about 6 s to hash 160 GiB that are all new, and a dry run must end within 30 s.
+constexpr double kMaxHashingSeconds = 15;
 
 // A guest that should have this many samples, and has none, has not been hashed.
 constexpr double kSurelySampled = 16;
@@ -29,7 +33,9 @@ void sign_for(const Records& records, const std::string& rack, proto::Survey& re
 
 }  // namespace
 
-Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
+Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, double patience) {
+  const Time began = now();
+  const absl::Cleanup ended = [&] { awaits_hashing_ = false; };
   Names sources;
   uint64_t pages = 0;
   for (const auto& name : guests) {
@@ -43,8 +49,14 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
     sampling_ = placement::choose_sampling(guests.size(), pages,
                                            sources.size() * drain.cap_bits_per_second());
   }
-  const std::vector<proto::GuestSurvey> surveyed =
-      co_await describe(drain, guests, sampling_.one_in);
+  auto surveyed = co_await describe(drain, guests, sampling_.one_in, /*continued=*/false);
+  double bits = 1;
+  for (const auto& guest : surveyed)
+    bits += 8.0 * kPageSize * guest.nonzero_pages() * guest.compressed_share();
+  const double seconds = patience * bits / (sources.size() * drain.cap_bits_per_second());
+  co_await finish_hashing(
+      drain, began + from_seconds(seconds > 0 ? std::min(seconds, kMaxHashingSeconds) : 0),
+      surveyed);
   auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
   for (size_t i = 0; i < contents.size(); ++i) {
     contents_[surveyed[i].guest()] = std::make_shared<Content>(std::move(contents[i]));
@@ -72,14 +84,33 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
                                                        kTimeout, note);
 }
 
+// A host hashes only for a moment in each answer, so one that is silent is soon known to be.
+Task<> Survey::finish_hashing(const proto::DrainRecord& drain, Time deadline,
+                              std::vector<proto::GuestSurvey>& surveyed) {
+  absl::flat_hash_map<std::string, proto::GuestSurvey*> by_name;
+  std::vector<std::string> unfinished;
+  for (auto& guest : surveyed) {
+    by_name[guest.guest()] = &guest;
+    if (guest.unfinished()) unfinished.push_back(guest.guest());
+  }
+  while (!unfinished.empty() && now() < deadline && !cluster_.term.over()) {
+    awaits_hashing_ = true;
+    const std::vector<std::string> asked = std::exchange(unfinished, {});
+    for (auto& guest : co_await describe(drain, asked, sampling_.one_in, /*continued=*/true)) {
+      if (guest.unfinished()) unfinished.push_back(guest.guest());
+      by_name.at(guest.guest())->Swap(&guest);
+    }
+  }
+}
+
 Task<> Survey::take_pauses(proto::DrainRecord drain, std::vector<std::string> guests) {
   constexpr uint32_t kNoSamples = 1U << 31;
-  co_await describe(drain, guests, kNoSamples);
+  co_await describe(drain, guests, kNoSamples, /*continued=*/true);
 }
 
 Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord& drain,
                                                        const std::vector<std::string>& guests,
-                                                       uint32_t one_in) {
+                                                       uint32_t one_in, bool continued) {
   std::map<std::string, proto::Survey> requests;
   for (const auto& name : guests) {
     if (const auto* guest = cluster_.records.guest(name)) {
@@ -88,6 +119,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   }
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in);
+    request.set_continued(continued);
     request.set_verify_full(drain.gang().verify_full() ||
                             !cluster_.ledger.broken_promises.all().empty());
     sign_for(cluster_.records, rack, request);

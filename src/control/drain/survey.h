@@ -16,7 +16,11 @@ class Survey {
 
   // Samples these guests, then asks the racks that they may enter which samples they have. Whoever
   // does not answer is left out. One at a time.
-  Task<> take(proto::DrainRecord drain, std::vector<std::string> guests);
+  //
+  // Hosts first hash what their guests have changed. That may take `patience` times as long as
+  // those guests would need to cross, and never more than 15 s. Of the rest only the size is known.
+  Task<> take(proto::DrainRecord drain, std::vector<std::string> guests, double patience);
+  bool awaits_hashing() const { return awaits_hashing_; }
 
   // Asks only how long these guests' pauses would be now. One at a time, with take().
   Task<> take_pauses(proto::DrainRecord drain, std::vector<std::string> guests);
@@ -28,7 +32,7 @@ class Survey {
   }
   // Empty unless that pause is too long for this limit.
   std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
-  bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
+  bool knows(const std::string& guest) const;  // not if it has yet to be hashed
   // Returns a guess if the guest has not been sampled.
   std::shared_ptr<const Content> content(const proto::GuestDefinition& guest) const;
   const absl::flat_hash_set<Sample>& held(const std::string& rack) const {
@@ -39,12 +43,15 @@ class Survey {
  private:
   Task<std::vector<proto::GuestSurvey>> describe(const proto::DrainRecord& drain,
                                                  const std::vector<std::string>& guests,
-                                                 uint32_t one_in);
+                                                 uint32_t one_in, bool continued);
+  Task<> finish_hashing(const proto::DrainRecord& drain, Time deadline,
+                        std::vector<proto::GuestSurvey>& surveyed);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t max) const;
 
   ClusterView& cluster_;
   placement::Sampling sampling_;
+  bool awaits_hashing_ = false;  // until the take() that needed it ends
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
   absl::flat_hash_map<std::string, proto::GuestSurvey> pauses_;
   std::map<std::string, absl::flat_hash_set<Sample>> held_;

@@ -9,7 +9,8 @@ constexpr Duration kMinDelay = 2s;  // between turns
 constexpr Duration kMaxDelay = 20s;
 // Pages that have been hashed are read again in a circle. This takes 0.05% of one core.
 constexpr double kPagesReadPerSecond = 512;
-constexpr size_t kPagesInStep = 2048;  // for which a move may have to wait
+constexpr size_t kPagesInStep = 2048;         // for which a move may have to wait
+constexpr size_t kPagesInHurriedStep = 8192;  // 16 ms of one core
 constexpr size_t kMaxPagesInSample = 512;
 constexpr size_t kPagesForEachSample = 256;
 constexpr size_t kMinChangedWhenBusy = 8;  // of the sample
@@ -40,6 +41,20 @@ void hash_batch(LocalGuest& guest, std::span<const PageNumber> pages, std::span<
   }
 }
 
+Task<> hash(LocalGuest& guest, std::span<const PageNumber> pages, Pool& pool) {
+  PageTracker& tracker = guest.tracker();
+  std::vector<Found> found(pages.size());
+  co_await pool.for_slices(pages.size(), kPagesInRead, [&](size_t begin, size_t end) {
+    hash_batch(guest, pages.subspan(begin, end - begin), std::span(found).subspan(begin));
+  });
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (found[i] == Found::kNotRead) continue;
+    const bool was_known = !guest.is_stale(pages[i]) || tracker.is_hot(pages[i]);
+    if (found[i] == Found::kChanged && was_known) tracker.count_write(pages[i]);
+    tracker.set_stale(pages[i], tracker.is_hot(pages[i]));
+  }
+}
+
 class BackgroundHasher {
  public:
   explicit BackgroundHasher(LocalGuest& guest) : guest_(guest), tracker_(guest.tracker()) {
@@ -62,7 +77,7 @@ class BackgroundHasher {
         if (in_turn) tracker_.age_write_count(page);
         if (in_turn || (guest_.is_stale(page) && !tracker_.is_hot(page))) due.push_back(page);
       }
-      co_await hash(due);
+      co_await hash(guest_, due, background());
       lock.reset();
       lock = co_await guest_.lock();
     }
@@ -96,19 +111,6 @@ class BackgroundHasher {
   }
 
  private:
-  Task<> hash(std::span<const PageNumber> pages) {
-    std::vector<Found> found(pages.size());
-    co_await background().for_slices(pages.size(), kPagesInRead, [&](size_t begin, size_t end) {
-      hash_batch(guest_, pages.subspan(begin, end - begin), std::span(found).subspan(begin));
-    });
-    for (size_t i = 0; i < pages.size(); ++i) {
-      if (found[i] == Found::kNotRead) continue;
-      const bool was_known = !guest_.is_stale(pages[i]) || tracker_.is_hot(pages[i]);
-      if (found[i] == Found::kChanged && was_known) tracker_.count_write(pages[i]);
-      tracker_.set_stale(pages[i], tracker_.is_hot(pages[i]));
-    }
-  }
-
   Task<std::vector<page::Tag>> tags_of(std::span<const PageNumber> pages) const {
     std::vector<page::Tag> tags(pages.size());
     co_await background().run([&] {
@@ -133,6 +135,19 @@ class BackgroundHasher {
 };
 
 }  // namespace
+
+Task<bool> hash_stale_pages(LocalGuest& guest, Time deadline) {
+  constexpr size_t kEnd = page::PageSet::npos;
+  size_t page = guest.stale().find_first();
+  do {
+    std::vector<PageNumber> due;
+    for (; page != kEnd && due.size() < kPagesInHurriedStep; page = guest.stale().find_next(page)) {
+      if (!guest.tracker().is_hot(page)) due.push_back(page);
+    }
+    co_await hash(guest, due, sweeping());
+  } while (page != kEnd && now() < deadline);
+  co_return page == kEnd;
+}
 
 Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
   BackgroundHasher hasher(*guest);

@@ -9,4 +9,8 @@ namespace gangway::guest {
 // resident, so the guest pays nothing. It ends when the guest is retired or has died.
 Task<> hash_in_background(std::shared_ptr<LocalGuest> guest);
 
+// Hashes the stale pages that are cold and resident, for a caller that waits and holds the guest's
+// lock. Returns false if the deadline came first; the next call then goes on from there.
+Task<bool> hash_stale_pages(LocalGuest& guest, Time deadline);
+
 }  // namespace gangway::guest

@@ -33,6 +33,7 @@ class PageTracker {
   // A stale page is known to need hashing. Any other may have been written before start().
   const page::PageSet& stale() const { return stale_; }
   void set_stale(PageNumber page, bool stale = true) { stale_[page] = stale; }
+  void set_stale(PageRange range) { stale_.set(range.begin, range.end - range.begin, true); }
 
   // The pages that any scan has reported since take_reported() was last called.
   const page::PageSet& reported() const { return reported_; }

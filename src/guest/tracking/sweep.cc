@@ -54,6 +54,20 @@ Pages find_differing(const Memory& memory, const page::DigestTable& table,
   return differing;
 }
 
+Pages find_outdated(const Memory& memory, const page::DigestTable& table,
+                    std::span<const PageNumber> pages) {
+  const std::vector<Residence> residence = memory.residence(pages);
+  Pages resident, discarded, outdated;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (residence[i] == Residence::kResident) resident.push_back(pages[i]);
+    if (residence[i] == Residence::kHole && table.tag(pages[i]) != page::Tag{})
+      discarded.push_back(pages[i]);
+  }
+  std::ranges::merge(find_differing(memory, table, resident), discarded,
+                     std::back_inserter(outdated));
+  return outdated;
+}
+
 Task<Pages> sweep(const Memory& memory, const page::DigestTable& table, Priority priority,
                   Checkpoint checkpoint) {
   const auto check = [&memory, &table](PageNumber begin, PageNumber end) {

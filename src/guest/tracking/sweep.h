@@ -26,6 +26,10 @@ Task<std::vector<PageNumber>> compare(const Memory& memory, const page::DigestTa
 std::vector<Residence> read_resident(const Memory& memory, std::span<const PageNumber> pages,
                                      MutableBytes into);
 
+// As find_differing(), but it leaves out the pages that a read would allocate or fetch from swap.
+std::vector<PageNumber> find_outdated(const Memory& memory, const page::DigestTable& table,
+                                      std::span<const PageNumber> pages);
+
 // What sweep() and compare() do on each thread. Any thread.
 std::vector<PageNumber> find_differing(const Memory& memory, const page::DigestTable& table,
                                        std::span<const PageNumber> pages);

@@ -46,6 +46,25 @@ TEST_F(ChangingPages, ZerosAndDuplicatesWithinAGuestDoNotCross) {
   EXPECT_EQ(cluster_.arrivals('b'), kPages);
 }
 
+TEST_F(ChangingPages, MemoryThatWasFilledAfterItWasHashedGoesInTheFirstRound) {
+  auto& guest = cluster_.boot("a1", zero_pages(30) + pages_from(1, 30));
+  run_until([&] { return guest.on("a1").looks > 1; });  // one read has hashed them all
+  guest.on("a1").write_untracked(0, pages_from(1000, 60));
+  const auto pages = committed(cluster_.move(guest, "b1"));
+  EXPECT_EQ(pages.offered(), 60) << "none under its old content";
+  EXPECT_EQ(pages.zero(), 0);
+}
+
+TEST_F(ChangingPages, CountsAddUpToTheMemoryAndWhatWasWrittenAgain) {
+  auto& guest = cluster_.boot("a1", kContent + zero_pages(50));
+  guest.cues.before_pause = [&] {
+    guest.on("a1").write(kPages - 5, zero_pages(5) + pages_from(1000, 20));
+  };
+  const auto pages = committed(cluster_.move(guest, "b1"));
+  EXPECT_EQ(pages.zero(), 35);
+  EXPECT_EQ(pages.zero() + pages.offered(), kPages + 50 + pages.offered_again());
+}
+
 TEST(ManyHosts, ClaimTheSamePagesAtTheSameMoment) {
   constexpr int kHosts = 6;
   constexpr size_t kShared = 1000;

@@ -216,6 +216,35 @@ TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterThreeTrialsAlone) {
   });
 }
 
+TEST_F(DrainTest, TriesAnotherRackWhenSeveralHostsOfOneHaveFailed) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r0", 12, 8 * kHost);
+    co_await racks_->add_guests("r0", 4, kGuest);  // whose pages make it the cheapest
+    co_await eventually([&] { return racks_->cap("r0") > 0; });
+    std::map<std::string, int> failures;
+    racks_->objection =
+        [&](const proto::MoveOrder& order) -> std::optional<MoveRecord::AbortCause> {
+      if (order.destination_rack() != "r0") return std::nullopt;
+      // Two on its first host, and one on each of three more.
+      return ++failures[order.guest()] <= 5 ? MoveRecord::FAULT : MoveRecord::UNMOVABLE;
+    };
+    api::DrainRequest either = request("r1-h01", "r0");
+    either.add_to("r2");
+    EXPECT_EQ((co_await finish(co_await start(either))).moves().committed(), 4);
+    EXPECT_THAT(failures, Not(testing::IsEmpty()));
+  });
+}
+
+TEST_F(DrainTest, ADryRunWaitsForHostsThatAreHashing) {
+  test([&]() -> Task<> {
+    const api::Plan fresh = co_await drain_api().plan_drain(request("r1", "r2"));
+    racks_->surveys_until_hashed = 3;
+    const api::Plan plan = co_await drain_api().plan_drain(request("r1", "r2"));
+    EXPECT_EQ(plan.unsurveyed(), 0);
+    EXPECT_EQ(plan.core_bytes(), fresh.core_bytes());
+  });
+}
+
 TEST_F(DrainTest, WaitsForHostsThatAreOnlyAway) {
   test([&]() -> Task<> {
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, true);

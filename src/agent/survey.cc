@@ -7,6 +7,7 @@
 #include "agent/compression_trials.h"
 #include "guest/tracking/background_hasher.h"
 #include "guest/tracking/spot_check.h"
+#include "ledger/rules/domains.h"
 #include "move/downtime_budget.h"
 #include "move/pause_forecast.h"
 
@@ -72,7 +73,6 @@ std::vector<uint32_t> find_held(guest::LocalGuest& local_guest, Sampler sampler,
 Task<proto::GuestSurvey> describe(guest::LocalGuest& local_guest, const proto::Survey& request,
                                   Time deadline) {
   proto::GuestSurvey found;
-  found.set_guest(local_guest.name());
   found.set_dirty_bytes_per_second(local_guest.dirty_bytes_per_second());
   const auto quick = co_await compute().run([&] { return QuickSample::of(local_guest.memory()); });
   const guest::LocalGuest::Compression trial = local_guest.compression;
@@ -112,15 +112,15 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::Fu
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
                                 proto::Survey request, move::FullReads& full_reads) {
-  const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const Samples wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
   std::vector<std::pair<guest::LocalGuest*, proto::GuestSurvey>> described;
   const Time deadline = now() + kMaxWork;
-  const auto look_at = [&](guest::LocalGuest& local_guest) -> Task<> {
+  const auto look_at = [&](guest::LocalGuest& local_guest, const std::string& name) -> Task<> {
     const Semaphore::Permit permit = co_await local_guest.lock();
-    if (asked.contains(local_guest.name())) {
+    if (!name.empty()) {
       proto::GuestSurvey found = co_await describe(local_guest, request, deadline);
+      found.set_guest(name);
       described.emplace_back(&local_guest, std::move(found));
     }
     if (wanted.empty()) co_return;
@@ -130,10 +130,14 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   };
   TaskGroup guests;
   for (const auto& local_guest : local_guests) {
-    if (local_guest->is_leaving() || (!asked.contains(local_guest->name()) && wanted.empty()))
-      continue;
+    const auto asked = std::ranges::find_if(request.guests(), [&](const std::string& name) {
+      return ledger::answers_to(local_guest->definition(), name);
+    });
+    const std::string name = asked == request.guests().end() ? "" : *asked;
+    if (local_guest->is_leaving() || (name.empty() && wanted.empty())) continue;
     // A guest whose process has gone must not hide the others.
-    guests.start([&, local_guest]() -> Task<> { co_await try_await(look_at(*local_guest)); });
+    guests.start(
+        [&, local_guest, name]() -> Task<> { co_await try_await(look_at(*local_guest, name)); });
   }
   co_await guests.join();
   // A forecast may time a read, which the work above would slow down.

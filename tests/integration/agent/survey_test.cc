@@ -4,6 +4,7 @@
 
 #include "agent/compression_trials.h"
 #include "guest/tracking/background_hasher.h"
+#include "ledger/rules/domains.h"
 #include "support/inert_guest.h"
 #include "support/pages.h"
 #include "support/waiting.h"
@@ -29,13 +30,20 @@ class CountingGuest final : public guest::InertVmm {
   const Buffer bytes_;
 };
 
+proto::GuestDefinition web() {
+  proto::GuestDefinition definition;
+  definition.set_name("web");
+  definition.mutable_libvirt()->set_name("web");
+  definition.mutable_libvirt()->set_uuid("5f0c1a52-7d0e-4c0b-9a51-3e2f6b8d4c17");
+  return definition;
+}
+
 // A guest that was hashed once, with its first content.
 class Surveyed {
  public:
   explicit Surveyed(const std::string& content)
-      : local(std::make_shared<guest::LocalGuest>(proto::GuestDefinition(), InstanceId{1},
-                                                  std::make_unique<CountingGuest>(content),
-                                                  false)) {
+      : local(std::make_shared<guest::LocalGuest>(
+            web(), InstanceId{1}, std::make_unique<CountingGuest>(content), false)) {
     result_of(guest::hash_stale_pages(*local, Time::max()));
     process().pages_read = 0;
   }
@@ -103,6 +111,14 @@ TEST(Survey, GoesOnHashingWhereItsTimeRanOut) {
   EXPECT_FALSE(result_of(guest::hash_stale_pages(*guest.local, now())));
   EXPECT_TRUE(result_of(guest::hash_stale_pages(*guest.local, Time::max())));
   EXPECT_EQ(guest.process().pages_read, kPages);
+}
+
+TEST(Survey, DescribesADomainUnderTheNameThatWasAsked) {
+  proto::Survey request;
+  request.add_guests(ledger::unique_name(web().libvirt()));
+  const proto::SurveyReply reply = Surveyed(pages_from(1, 64)).ask(request);
+  ASSERT_EQ(reply.guests_size(), 1);
+  EXPECT_EQ(reply.guests(0).guest(), request.guests(0));
 }
 
 TEST(Survey, DoesNotLendPagesThatAreGone) {

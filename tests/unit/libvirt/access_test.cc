@@ -10,7 +10,6 @@
 
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/storage/open_disks.h"
-#include "page/digest.h"
 #include "support/scratch.h"
 
 namespace gangway::libvirt {
@@ -204,7 +203,7 @@ TEST(Access, AllowsPlainFilesOnSharedStorage) {
     proto::LibvirtDomain domain;
     show_reach_of({write}, "honest", domain);
     EXPECT_THAT(domain.needs(), testing::IsEmpty());
-    EXPECT_THAT(domain.seen(), testing::ElementsAre(page::hash_text("honest")));
+    EXPECT_THAT(domain.seen(), testing::IsEmpty());
     domain.Clear();
     EXPECT_EQ(why_forbidden(write, by({"honest"})), "");
     for (const char* host : {"other", "", "../disk"})

@@ -99,6 +99,9 @@ class DomainHost {
   // For an arrival that has ended and never ran: removes its definition, if it has one, and the
   // files that were made for it. It keeps no copy, and syncs.
   virtual void discard_arrival(const proto::LibvirtDomain& domain, const Path& directory) = 0;
+  // For a stopped domain that this host keeps: removes what its moves have left beside its disks.
+  // It does not throw.
+  virtual void tidy_disks(const proto::LibvirtDomain&) {}
 
   // ---- Definitions. Each change is synced. All but define() do nothing if there is no such
   // domain.

@@ -244,6 +244,8 @@ Task<> Settler::release(bool start) {
                        "it has no autostart now, since its next boot would take more memory than "
                        "this host has left");
   }
+  if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)
+    co_await parts_.libvirt.run([&](DomainHost& host) { host.tidy_disks(domain_); });
   co_await parts_.files.remove(domain_.uuid());
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {

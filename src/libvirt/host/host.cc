@@ -112,6 +112,10 @@ class Host final : public guest::DomainHost {
     Incoming::remove_files(settings_.libvirt_uri, domain.uuid(), notes_of(directory));
   }
 
+  void tidy_disks(const proto::LibvirtDomain& domain) override {
+    remove_left_links(settings_.libvirt_uri, domain);
+  }
+
   // ---- Definitions
 
   void define(const std::string& uuid, const proto::SavedDomain& saved) override {

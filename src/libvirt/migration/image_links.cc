@@ -119,7 +119,7 @@ Image image_at(const Path& path, const struct stat& status, const std::string& u
   std::error_code unseen;
   const Path real = fs::canonical(path, unseen);
   image.link =
-      (unseen ? path : real).parent_path() / fmt::format(".gangway-{}-{}-", uuid, status.st_ino);
+      (unseen ? path : real).parent_path() / fmt::format(".gangway-{}-{}", uuid, status.st_ino);
   return image;
 }
 
@@ -148,10 +148,11 @@ void remove_spare_links(Image image) {
   }
 }
 
-void remove_links_of(virConnectPtr connection, const std::string& name) {
-  const pugi::xml_document live = read_status(name);
-  const pugi::xml_node domain = live.first_child().child("domain");
-  const std::string uuid = domain.child_value("uuid");
+void remove_links_of(virConnectPtr connection, const std::string& uuid) {
+  const DomainHandle handle = find_domain(connection, uuid);
+  if (!handle) return;
+  const pugi::xml_document xml = xml_without_waiting(handle);
+  const pugi::xml_node domain = xml.first_child();
   std::vector<Path> paths;
   for (const pugi::xpath_node& found : domain.select_nodes(
            "devices/disk[not(readonly)]/source/descendant-or-self::source[@file|@volume]")) {
@@ -283,7 +284,7 @@ void ImageLinks::list(const std::vector<OpenDisk>& disks, uint64_t tag, bool mak
       if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) continue;
       const bool is_squashed = ::access(disk.descriptor.c_str(), W_OK) != 0;
       Image& image = images.emplace_back(image_at(disk.path, status, state.uuid, is_squashed));
-      image.link += fmt::format("{:016x}", tag);
+      image.link += fmt::format("-{:016x}", tag);
       image.owns_link = makes_links;
       if (indexes) image.index = (*indexes)[disk.target];
       const auto owner = image.act_as_owner();
@@ -340,9 +341,9 @@ std::optional<bool> ImageLinks::run(std::function<bool(State&)> work) const {
 
 // Its connection is its own, so that storage that hangs holds up no other call about the domain.
 void remove_left_links(const std::string& uri, const proto::LibvirtDomain& domain) try {
-  if (!read_status(domain.name()).select_node("domstatus/domain/devices/disk")) return;
+  if (read_status(domain.name()).select_node("domstatus/domain/devices[not(disk)]")) return;
   Connection(uri).call("looking for links that a move has left", domain.uuid(), kStorageTimeout,
-                       [name = domain.name()](virConnectPtr to) { remove_links_of(to, name); });
+                       [uuid = domain.uuid()](virConnectPtr to) { remove_links_of(to, uuid); });
 } catch (const Error& error) {
   spdlog::warn("{}: uuid={}", error.what(), domain.uuid());
 }

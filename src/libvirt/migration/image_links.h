@@ -47,7 +47,7 @@ class ImageLinks {
   const std::shared_ptr<State> state_;
 };
 
-// For a domain that runs here, and is in no move. A source that lost power may have left links,
+// For a domain that belongs here, and is in no move. A source that lost power may have left links,
 // which would keep the data of a disk that is deleted. It waits only briefly, and does not throw.
 void remove_left_links(const std::string& uri, const proto::LibvirtDomain& domain);
 

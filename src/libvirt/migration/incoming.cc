@@ -85,9 +85,12 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
     std::filesystem::remove(notes / kPreparing);
     return job;
   } catch (const Error& error) {
-    if (error.kind() != Error::kUnknown) throw;
-    Incoming::end_unprepared(settings.libvirt_uri, domain.uuid(), notes);
-    throw;
+    if (error.kind() != Error::kUnknown ||
+        !Incoming::end_unprepared(settings.libvirt_uri, domain.uuid(), notes))
+      throw;
+    throw Error(Error::kNoRoom,  // so that another host is tried
+                "its QEMU did not finish starting on {}, which may not reach its storage",
+                settings.host);
   }
 }
 
@@ -146,8 +149,9 @@ void Incoming::finish() {
   const auto job = take_job();
   if (!job || !qemu_ || !performed_cookie_)
     throw Error(Error::kConflict, "it has not loaded its state");
-  // Or this daemon's death could end the domain when nothing shows any more that it never ran.
-  job->outlast_daemon(*qemu_);
+  // Once the note has changed, nothing shows that the guest never ran. So libvirtd must not keep
+  // the domain waiting then, and this daemon's death must not end it.
+  job->get_ready_to_finish(*qemu_);
   ArrivalNote(notes_).write_resumable(*qemu_);
   job->finish(*performed_cookie_);
 }
@@ -158,20 +162,25 @@ bool Incoming::cancel() {
   return job != nullptr;
 }
 
-void Incoming::end_unprepared(const std::string& uri, const std::string& uuid, const Path& notes) {
-  if (!std::filesystem::exists(notes / kPreparing)) return;
-  Connection::shared(uri).call("ending an unfinished domain", uuid, [uuid](virConnectPtr to) {
+bool Incoming::end_unprepared(const std::string& uri, const std::string& uuid, const Path& notes) {
+  if (!std::filesystem::exists(notes / kPreparing)) return false;
+  const auto work = [uuid](virConnectPtr to) {
     take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
     const DomainHandle domain = find_domain(to, uuid);
-    if (!domain) return;
+    if (!domain) return false;
     const auto [state, reason] = state_of(domain.get());
     const bool is_arriving =
         reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
-    if (state == VIR_DOMAIN_PAUSED && is_arriving &&
-        may_be_in_prepare(virDomainGetName(domain.get())))
-      check(virDomainDestroy(domain.get()));
-  });
+    if (state != VIR_DOMAIN_PAUSED || !is_arriving ||
+        !may_be_in_prepare(virDomainGetName(domain.get())))
+      return false;
+    // A Prepare that fails of it may be quicker to remove the domain.
+    return virDomainDestroy(domain.get()) == 0 || !find_domain(to, uuid) ||
+           check(virDomainDestroy(domain.get())) == 0;
+  };
+  const bool has_ended = Connection::shared(uri).call("ending an unfinished domain", uuid, work);
   std::filesystem::remove(notes / kPreparing);
+  return has_ended;
 }
 
 // libvirt would destroy the domain even if Finish had come first. But Finish needs QEMU's answers,

@@ -30,8 +30,9 @@ class Incoming final : public guest::Arrival {
   // Destroys the domain, unless finish() has been called. Returns whether it did.
   bool cancel();
 
-  // Destroys the domain if nobody has seen Prepare return. libvirt would keep it.
-  static void end_unprepared(const std::string& uri, const std::string& uuid, const Path& notes);
+  // Destroys the domain if nobody has seen Prepare return. libvirt would keep it. Returns whether
+  // it did.
+  static bool end_unprepared(const std::string& uri, const std::string& uuid, const Path& notes);
   // Ends the instance's QEMU if an earlier daemon has left it waiting for Finish.
   static void end_unfinished(const proto::LibvirtDomain& domain, const Path& notes);
 

@@ -276,7 +276,11 @@ void DestinationJob::finish(std::string performed_cookie) {
       });
 }
 
-void DestinationJob::outlast_daemon(const guest::Process& qemu) {
+void DestinationJob::get_ready_to_finish(const guest::Process& qemu) {
+  connection_.call("ending its migration", uuid_, [prepared = prepared_](virConnectPtr) {
+    unsigned long version = 0;
+    check(virConnectGetLibVersion(prepared.connection.get(), &version));
+  });
   try_to_anchor(anchor_, uuid_, socket_, qemu);
 }
 

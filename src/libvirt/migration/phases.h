@@ -88,8 +88,8 @@ class DestinationJob {
   // Ends the job. The domain stays paused, but newer releases of libvirt open its disks for
   // writing.
   void finish(std::string performed_cookie);
-  // Gives the job a JobAnchor, for as long as this object lasts. It only warns if it cannot.
-  void outlast_daemon(const guest::Process& qemu);
+  // For just before that. It waits until libvirtd answers, and gives the job a JobAnchor.
+  void get_ready_to_finish(const guest::Process& qemu);
   void cancel();  // in place of finish(): destroys the domain
 
  private:

@@ -4,7 +4,7 @@ Cause: arrival. State: partly fixed.
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `2f97f6e` first describes it.
 **How it showed.** The source's daemon died between the handover and the commit. `virsh desc --live` there succeeded, and the guest never had the change.
 **What caused it.** Only a job keeps commands out, and that ends with the daemon's connection or with libvirtd.
-**The fix.** libvirt ends a job when its connection's socket closes. So from the moment at which [the latch](held-copy-is-resumed-while-its-daemon-is-down.md) closes, a shell has that socket open too (`guest/libvirt/migration/holder.h`).
+**The fix.** libvirt ends a job when its connection's socket closes. So from the moment at which [the latch](held-copy-is-resumed-while-its-daemon-is-down.md) closes, a shell has that socket open too (`libvirt/migration/job_anchor.h`).
 The command then waits for the job, and fails after 30 s or when the copy ends. The next daemon ends the copy in that same job, since a waiting command would get through between two jobs.
 A first version outlived QEMU, and for ever if `run_dir` was emptied too. The holder now ends with QEMU (`test_a_spare_copy_that_ends_while_no_daemon_knows_it_leaves_no_job`).
 It costs the start of one process in each pause, and `KillMode=process` in the unit, so a hook that is running outlives the daemon too.

@@ -17,6 +17,7 @@ class SourceDisks {
   // certain. It may overlap the others.
   std::string obstacle() const;
   void add_to(proto::DomainOffer& offer);
+  const std::vector<OpenDisk>& offered() const { return offered_; }
   // Throws Error::kNoRoom if a copy at the destination has other content.
   void check_copies(const proto::DomainAnswer& answer) const;
   // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open

@@ -5,10 +5,12 @@
 
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/obstacles.h"
+#include "libvirt/checks/stalled_disks.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
+#include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
 #include "proto/domain_move.pb.h"
 
@@ -23,6 +25,9 @@ constexpr char kSavedOnce[] =
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
+// The rounds go on if the disks take longer to answer.
+constexpr Duration kWaitForDisks = 250ms;
+constexpr Duration kWaitForOthersJob = 10s;
 constexpr Duration kRefusalStands =
     1min;  // then a move may try whether the policy has been changed
 
@@ -61,12 +66,56 @@ Outgoing::Outgoing(std::string uri, const proto::LibvirtDomain& domain,
       images_(images),
       throttle_(memory.process()) {}
 
+// libvirt would make Begin wait 30 s for another's job, which looks like a libvirtd that hangs.
+template <typename Job, typename... More>
+std::shared_ptr<Job> Outgoing::begin_job(const More&... more) {
+  const auto refuse_for = [&](const std::string& job) {
+    if (job.empty()) return;
+    // If libvirtd is down, its file may be out of date.
+    Connection::shared(uri_).call("beginning its migration", uuid_,
+                                  [uuid = uuid_](virConnectPtr to) { get_domain(to, uuid); });
+    throw Error(
+        Error::kConflict,
+        "libvirt has a job of the kind \"{}\" for it; let that end, or `virsh domjobabort` it",
+        job);
+  };
+  await_end_of_job(name_, kWaitForOthersJob);
+  refuse_for(lasting_job_of(name_));
+  try {
+    return std::make_shared<Job>(uri_, uuid_, more...);
+  } catch (const Error&) {
+    if (const std::string job = lasting_job_of(name_); job != "migration out") refuse_for(job);
+    throw;
+  }
+}
+
+void Outgoing::check_disks_answer() {
+  if (const std::string reason = await_disks(uri_, uuid_, disks_.offered()); !reason.empty())
+    throw Error(Error::kFailed, "{}", reason);
+}
+
+// As check_disks_answer(), but it waits only briefly, and is then called again.
+bool Outgoing::have_disks_answered() {
+  for (;;) {
+    if (!disks_tried_.valid()) {
+      disks_tried_ = run_detached([uri = uri_, uuid = uuid_, files = disks_.offered()] {
+        std::string reason = await_disks(uri, uuid, files);
+        return std::pair(std::move(reason), now());
+      });
+    }
+    if (disks_tried_.wait_for(kWaitForDisks) != std::future_status::ready) return false;
+    const auto [reason, ended_at] = disks_tried_.get();
+    if (!reason.empty()) throw Error(Error::kFailed, "{}", reason);
+    if (now() < ended_at + kBetweenLooksAtDisks) return true;
+  }
+}
+
 std::string Outgoing::begin() {
   cancel();
   // Its pause would be taken for a user's, and the guest would never run again.
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
   std::unique_lock beginning(beginning_);
-  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  auto job = begin_job<SourceJob>();
   const std::string xml = job->xml(), cookie = job->cookie();
   drop_job(job, name_);
   beginning.unlock();
@@ -82,6 +131,8 @@ std::string Outgoing::begin() {
   link_tag_ = random_id();
   offer.set_link_tag(link_tag_);
   disks_.add_to(offer);
+  disks_tried_ = {};
+  check_disks_answer();  // or the destination's QEMU would hang as it opens them
   *offer.mutable_variables() = variables::copy_of(offered_xml_);
   offered_variables_ = offer.variables().content();
   offer.set_xml(xml);
@@ -102,8 +153,9 @@ void Outgoing::accept(std::string_view answer) {
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
 std::optional<Duration> Outgoing::quiet_stop() {
   cancel();
+  check_disks_answer();
   const std::lock_guard beginning(beginning_);
-  auto job = std::make_unique<SourceJob>(uri_, uuid_);
+  auto job = begin_job<SourceJob>();
   if (!job->is_running()) {
     drop_job(job, name_);
     return Duration();  // QEMU waited for its I/O when it stopped it
@@ -143,7 +195,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
   const std::lock_guard beginning(beginning_);
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
-  auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
+  auto begun = begin_job<Attempt>(images_);
   const std::string xml = begun->job().xml();
   try {
     const std::string reason = hardware_of(xml) != offered_xml_
@@ -214,6 +266,7 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 }
 
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
+  if (!is_approaching_ && !have_disks_answered()) return std::nullopt;
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
   // QEMU opens its images again by their paths as it ends its stream. It is better not to come
@@ -222,7 +275,7 @@ std::optional<Time> Outgoing::approach_pause(Time deadline) {
     disks_.check_unchanged();
     next_look_at_disks_ = now() + kBetweenLooksAtDisks;
   }
-  if (!std::exchange(is_approaching_, true)) {
+  if (!is_approaching_.exchange(true)) {
     if (is_late) current->allow_stop();
     hold_.begin(current->check());
     current->allow_stop();
@@ -238,7 +291,10 @@ std::optional<Time> Outgoing::approach_pause(Time deadline) {
   }
 }
 
-std::optional<Time> Outgoing::stopped_since() { return attempt()->saver().stopped_since(); }
+std::optional<Time> Outgoing::stopped_since() {
+  if (disks_tried_.valid()) return std::nullopt;
+  return attempt()->saver().stopped_since();
+}
 
 void Outgoing::pause() {
   throttle_.set(0);  // QEMU waits for each processor to stop
@@ -325,6 +381,7 @@ void Outgoing::cancel() {
   if (attempt_->has_stopped_early()) starts_late_ = true;
   const bool owes_a_suspend = attempt_->owes_a_suspend();
   attempt_.reset();
+  is_approaching_ = false;
   if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
   if (owes_a_suspend) hold_.begin_owing_a_suspend();
   if (!hold_.exists()) images_.settle();  // or else whoever ends the hold does

@@ -60,6 +60,10 @@ class Outgoing final : public guest::Departure {
   void abandon();
 
  private:
+  template <typename Job, typename... More>
+  std::shared_ptr<Job> begin_job(const More&... more);
+  void check_disks_answer();
+  bool have_disks_answered();
   std::shared_ptr<Attempt> attempt();
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
@@ -85,7 +89,9 @@ class Outgoing final : public guest::Departure {
   std::string prepared_cookie_;
   bool has_full_channel_ = false;
   size_t pages_in_state_ = 0;
-  bool is_approaching_ = false;  // the pause, in this attempt
+  // await_disks() before the pause, and when it ended.
+  std::future<std::pair<std::string, Time>> disks_tried_;
+  std::atomic<bool> is_approaching_ = false;  // the pause, in this attempt
   Time approach_ends_;
   Time next_look_at_disks_;
   // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its

@@ -1,0 +1,114 @@
+"""Storage that stalls keeps a domain from moving, and never freezes its guest."""
+
+import contextlib
+
+import nbd
+import pytest
+import slow_disk
+from domains import Fleet
+from gangway_lab.breakpoints import Breakpoints
+from harness import needs_root, wait_for
+from last_rounds import SOURCE, after_quiet_stop, patient_fleet
+from test_domain_arrivals import start
+from virt import incoming_qemus_held, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+
+@contextlib.contextmanager
+def guest_on_the_network(fleet, target="vda", bus="virtio"):
+    fleet.configure(list(fleet.uris), "guests", allow=nbd.ALLOW)
+    with contextlib.closing(nbd.Server(fleet)) as server:
+        start(fleet.lab, fleet, "web", devices=nbd.network_disk(target, bus))
+        wait_for(server.has_been_polled.is_set)
+        yield server
+
+
+def assert_runs_until_abort(fleet, target, is_stopping=lambda: False):
+    def is_aborted():
+        assert fleet.copy(SOURCE, "web").state == "running" and not is_stopping()
+        return f"aborted: the storage of {target} has not answered" in fleet.log(SOURCE)
+
+    wait_for(is_aborted)
+
+
+def assert_moves(fleet, drain):
+    assert drain.wait(300) == 0
+    ((host, copy),) = fleet.copies("web").items()
+    assert host != SOURCE and copy.state == "running"
+
+
+def test_no_quiet_stop_is_made_while_a_part_of_a_disk_has_stalled(lab):
+    fleet, breakpoints = Fleet(lab, hosts=(1, 2)), Breakpoints(lab.layout)
+    with guest_on_the_network(fleet) as server:
+        with incoming_qemus_held(lab) as is_held:
+            drain = lab.start_drain("r01")
+            wait_for(is_held)
+            server.stalls = lambda host, offset: host == SOURCE and offset == 512
+            wait_for(server.has_stalled.is_set)
+            breakpoints.set("web", "stopping", None)
+        assert_runs_until_abort(fleet, "vda", lambda: breakpoints.caught_on("web", "stopping"))
+        breakpoints.release("web", "stopping", None)
+        server.recover()
+        assert_moves(fleet, drain)
+
+
+def test_no_pause_begins_while_a_disks_server_has_stalled(lab):
+    fleet = patient_fleet(lab)
+    with guest_on_the_network(fleet, "hda", "ide") as server:
+        with after_quiet_stop(lab, "web") as (drain, _):
+            wait_for(lambda: fleet.copy(SOURCE, "web").state == "running")
+            server.stalls = lambda host, _: host == SOURCE
+        assert_runs_until_abort(fleet, "hda")
+        server.recover()
+        assert_moves(fleet, drain)
+
+
+class StallingFile(slow_disk.SlowDisk):
+    waiting = None  # a list of requests, while it stalls
+
+    def _answer(self, request):
+        if self.waiting is not None and request[4] == slow_disk._READ:
+            return self.waiting.append(request)
+        super()._answer(request)
+
+    def release(self):
+        waiting, self.waiting = self.waiting, None
+        for request in waiting or ():
+            self._answer(request)
+
+
+@pytest.mark.skipif(not slow_disk.available(), reason="needs FUSE")
+def test_no_pause_begins_while_a_disks_file_system_has_stalled(lab):
+    file = StallingFile(lab.folder / "medium", bytes(1 << 20))
+    try:
+        fleet = patient_fleet(lab)
+        fleet.configure(list(fleet.uris), "guests", allow=[str(lab.folder / "medium")])
+        medium = f"""<disk type='file'><driver name='qemu' type='raw' cache='none'/><readonly/>
+            <source file='{lab.folder}/medium'/><target dev='vda' bus='virtio'/></disk>"""
+        start(lab, fleet, "web", devices=medium)
+        with after_quiet_stop(lab, "web") as (drain, _):
+            wait_for(lambda: fleet.copy(SOURCE, "web").state == "running")
+            file.waiting = []
+        assert_runs_until_abort(fleet, "vda")
+        file.release()
+        assert_moves(fleet, drain)
+    finally:
+        file.remove()
+
+
+def test_a_destination_that_cannot_reach_the_storage_is_given_up(lab):
+    """Its QEMU hangs in Prepare, and is neither left behind nor taken for a definition."""
+    fleet, tried = Fleet(lab, hosts=(1, 2)), []
+
+    def is_first_destination(host, offset):
+        if offset is None:
+            tried.append(host)
+        return [host] == tried[:1]
+
+    with guest_on_the_network(fleet) as server:
+        server.stalls = is_first_destination
+        assert_moves(fleet, lab.start_drain("r01"))
+        assert tried[0] not in qemu_processes(lab, "web").values()
+    assert f"did not finish starting on {tried[0]}" in fleet.log(SOURCE)
+    assert "replace-definitions" not in fleet.log(SOURCE)

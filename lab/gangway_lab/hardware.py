@@ -63,7 +63,7 @@ def read_settings(table):
     settings = _take_all(table, LibvirtSettings, parsers)
     table.finish()
     # An overlay runs other versions of libvirt and QEMU; the gain was not measured. It is off
-    # because they must first be unpacked. Use it after a change to src/guest/libvirt, as
+    # because they must first be unpacked. Use it after a change to src/libvirt, as
     # tests/libvirt/backports does. See journal/libvirt-lab.md.
     return replace(settings, overlay=settings.overlay or os.environ.get("GANGWAY_LAB_OVERLAY"))
 

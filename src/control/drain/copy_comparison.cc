@@ -3,7 +3,7 @@
 namespace gangway::control {
 namespace {
 
-// The words of these needs and their answers are those of guest/libvirt/definition/foresight.h.
+// The words of these needs and their answers are those of libvirt/checks/foresight.h.
 constexpr std::string_view kContent = "content ";
 constexpr char kUnknown[] = "?";
 constexpr char kUnreadable[] = "!";

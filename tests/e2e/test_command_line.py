@@ -119,30 +119,30 @@ def test_an_export_that_has_outlasted_the_timeout_is_tried_again(pki):
 
 @pytest.mark.parametrize(
     "states, fires",
-    [("sb" * 6, True), ("sbbb" * 3, True), ("s" * 12, True)]
+    [("sf" * 6, True), ("sfff" * 3, True), ("s" * 12, True), ("s" + "f" * 11, True)]
     + [("s" + "b" * 11, False), ("b" * 12, False), ("s" * 6 + "r" * 6, False)],
 )
 def test_the_alert_for_a_guest_whose_starts_fail(tmp_path, states, fires):
-    """Each letter is the guest's state at one scrape: stopped, booting or running."""
-    series = [
-        {
-            "series": f'gangway_guests{{state="{state}"}}',
-            "values": " ".join(str(int(letter == state[0])) for letter in states),
-        }
-        for state in ("stopped", "booting")
-    ]
-    alert = {
-        "exp_labels": {"severity": "critical", "state": "stopped"},
-        "exp_annotations": {"summary": "1 guests are stopped. See gangway vm list."},
+    """Each letter is the guest's state at one scrape: stopped, booting, booting after a start that has
+    failed, or running."""
+    values = {
+        'gangway_guests{state="stopped"}': [letter == "s" for letter in states],
+        'gangway_guests{state="booting"}': [letter in "bf" for letter in states],
+        "gangway_guest_down_seconds": [15 * n * (each in "sf") for n, each in enumerate(states)],
     }
+    series = [
+        {"series": name, "values": " ".join(str(int(value)) for value in each)}
+        for name, each in values.items()
+    ]
+    firing = 'max(ALERTS{alertname="GangwayGuestsDown",alertstate="firing",severity="critical"})'
     expected = [
-        {"eval_time": moment, "alertname": "GangwayGuestsDown", "exp_alerts": [alert] * fires}
+        {"eval_time": moment, "expr": firing, "exp_samples": [{"labels": "{}", "value": 1}] * fires}
         for moment in ("135s", "150s", "165s")
     ]
     document = {
         "rule_files": [str(Path(__file__).resolve().parents[2] / "packaging/alerts.yml")],
         "evaluation_interval": "15s",
-        "tests": [{"interval": "15s", "input_series": series, "alert_rule_test": expected}],
+        "tests": [{"interval": "15s", "input_series": series, "promql_expr_test": expected}],
     }
     (tmp_path / "test.yml").write_text(json.dumps(document))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)

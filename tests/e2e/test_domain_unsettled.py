@@ -10,7 +10,7 @@ from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, drain_held, handed_over, start
 from test_held_copies import empty_run_dir, resumes_on
 from test_wrong_store import await_marks, disputing, exchange_store
-from virt import Copy, move_files, qemu_processes
+from virt import FENCED, Copy, move_files, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -51,7 +51,7 @@ def accept_the_store(lab):
     lab.gangway("store", "accept", ask(lab, "status")["store_id"])
 
 
-@pytest.mark.parametrize("how", ["live", "there and back", "with its definition", "and stopped"])
+@pytest.mark.parametrize("how", ["live", "with its definition", "and stopped"])
 def test_a_domain_that_is_migrated_on_before_the_commit_keeps_one_definition(lab, how):
     fleet = Fleet(lab)
     start(lab, fleet, "web", autostart=True)
@@ -61,8 +61,9 @@ def test_a_domain_that_is_migrated_on_before_the_commit_keeps_one_definition(lab
     fleet.domain(host, "web").migrateToURI3(
         fleet.uris[other], {}, LIVE | WITH_DEFINITION * takes_it
     )
-    if how == "there and back":
-        fleet.domain(other, "web").migrateToURI3(fleet.uris[host], {}, LIVE)
+    if how == "live":
+        with pytest.raises(libvirt.libvirtError, match=FENCED):  # so it cannot come back unnoticed
+            fleet.domain(other, "web").migrateToURI3(fleet.uris[host], {}, LIVE)
     elif how == "and stopped":
         fleet.domain(other, "web").destroy()
     qemus = {pid: at for pid, at in qemu_processes(lab, "web").items() if at != SOURCE}

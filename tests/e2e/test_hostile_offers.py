@@ -3,13 +3,14 @@
 import pytest
 from domains import Fleet
 from harness import needs_root, wait_for
+from test_domain_hooks import gate_in
 from test_hostile_domains import HOSTILE, ROOM, RUNNING, VICTIM, LyingLibvirt
-from virt import qemu_processes
+from virt import Copy
 
 pytestmark = [needs_root, pytest.mark.long]
 
 
-def refusal_of_a_lie(fleet, name, truth, lie):
+def refusal_of_a_lie(fleet, name, truth, lie, after_the_plan=lambda: None):
     """Drains a domain of that name, whose offer has the lie. Returns why its move was aborted."""
     room = ROOM.replace("x" * (len(lie) - len(truth)), "", 1).encode()  # the length must stay
 
@@ -22,9 +23,13 @@ def refusal_of_a_lie(fleet, name, truth, lie):
     fleet.configure(["r02-h02"], "guests", libvirt_uri="")
     LyingLibvirt(fleet.uris[HOSTILE], fleet.lab.layout.host(HOSTILE).libvirt_run / "liar", change)
     fleet.configure([HOSTILE], "guests", libvirt_uri="qemu+unix:///system?socket=/run/liar")
+    fleet.configure([HOSTILE], "hooks", timeout="45s", before_move=["sh", "-c", gate_in(fleet.lab)])
     fleet.start(HOSTILE, name, ROOM).undefine()  # or its definition would be in the offer too
     wait_for(lambda: HOSTILE in fleet.running().values())
     drain = fleet.lab.start_drain("r01")
+    wait_for((fleet.lab.folder / f"at-gate-{name}").exists)
+    after_the_plan()
+    (fleet.lab.folder / "open").touch()
     aborts = lambda: [line for line in fleet.log(HOSTILE).splitlines() if " aborted: " in line]
     wait_for(lambda: aborts() or drain.poll() is not None)
     return aborts()[0]
@@ -33,15 +38,14 @@ def refusal_of_a_lie(fleet, name, truth, lie):
 def test_a_domain_cannot_pass_for_a_namesake_that_runs_at_its_destination(lab):
     """libvirt reads the name as "bank2". A daemon that read "bank" would take the neighbour's QEMU
     for the new one, and write pages into it."""
-    fleet = Fleet(lab)
-    fleet.start(VICTIM, "bank")
-    (neighbour,) = qemu_processes(lab, "bank")
-    refusal_of_a_lie(fleet, "bank", b"<name>bank</name>", b"<name>bank<![CDATA[2]]></name>")
-    assert neighbour in qemu_processes(lab, "bank") and fleet.copy(VICTIM, "bank") == RUNNING
+    fleet, lie = Fleet(lab), b"<name>bank<![CDATA[2]]></name>"
+    refusal_of_a_lie(fleet, "bank", b"<name>bank</name>", lie, lambda: fleet.start(VICTIM, "bank"))
+    assert fleet.copies("bank") == {HOSTILE: Copy("running", False, False), VICTIM: RUNNING}
     assert not list(lab.layout.host(VICTIM).libvirt.glob("log/libvirt/qemu/bank2*"))
 
 
 def test_a_domain_gets_no_more_memory_than_its_record_says(lab):
     fleet = Fleet(lab)
-    assert "memory" in refusal_of_a_lie(fleet, "large", b">32768</memory>", b">3145728</memory>")
+    reason = refusal_of_a_lie(fleet, "large", b">32768</memory>", b">3145728</memory>")
+    assert "more than its record says" in reason
     assert not list(lab.layout.host(VICTIM).libvirt.glob("log/libvirt/qemu/large*"))

@@ -5,28 +5,13 @@ With `control` the backup is accepted with `--no-hosts-missing`.
 
 # Breaks: E10, H9
 
-import shutil
-from pathlib import Path
-
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
-from ops import CONTROL, WITH_TRIGGER, judge, last_line
-from storage_lab import await_marks
+from ops import WITH_TRIGGER, judge, last_line
+from storage_lab import await_marks, copy_store
 from test_wrong_store import await_check_ins, disputing
 
 ADDED = "r03-h02"
-
-
-def copy_store(lab, source, target):
-    """The control hosts lose power meanwhile."""
-    for name in CONTROL:
-        lab.command("strike", "power-loss", name)
-    for name in CONTROL:
-        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
-        shutil.rmtree(places[target], ignore_errors=True)
-        shutil.copytree(places[source], places[target])
-    for name in CONTROL:
-        lab.command("undo", "power-loss", name)
 
 
 def case():

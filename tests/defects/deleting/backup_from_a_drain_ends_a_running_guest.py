@@ -11,7 +11,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from common import ask, lab_up
+from common import ask, confirm_off, lab_up
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import scenario, vms, wait_for
@@ -76,6 +76,7 @@ def case():
         runs = lambda: str(lab.layout.guest_spec(GUEST)) in processes.arguments(pid)
         assert runs()
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+        confirm_off(lab, "r02-h01", "r02-h02")
         if within(40, lambda: not runs()):
             within(30, lambda: lab.log(GUEST)[-1]["pid"] != pid)
         print("the guest's log:", [(e["event"], e["host"], e["writes"]) for e in lab.log(GUEST)])

@@ -7,19 +7,19 @@ With `control`, the daemon dies with no move open."""
 import sys
 
 import libvirt
+from common import notes_on
 from domains import xml
 from harness import wait_for
-from small import A, B, MIGRATE, arriving_qemu, held_at, run, start_drain, with_breakpoints
-from small import await_end_of_abort
+from small import A, B, B2, MIGRATE, await_end_of_abort, run, start_drain
 from test_domain_definitions import UEFI, variables_of
 from test_domain_firmware import ENTRY, with_a_variable
+from virt import incoming_qemus_held
 
 
 def case(lab, fleet):
     own = variables_of(lab, A, "uefi")
     own.parent.mkdir(parents=True, exist_ok=True)
     own.write_bytes(with_a_variable())
-    with_breakpoints(lab, "uefi")
     domain = fleet.connection(A).defineXML(
         xml("uefi").replace("</os>", UEFI).replace(">32<", ">128<")
     )
@@ -31,13 +31,16 @@ def case(lab, fleet):
         host = B
         lab.command("strike", "kill", host)
     else:
-        with held_at(lab, "uefi", "stopping") as arrive:  # any moment of the move would do
+        with incoming_qemus_held(lab) as is_held:  # later, its move file would keep virsh out
             drain = start_drain(lab, "r01")
-            arrive()
-            host = arriving_qemu(lab, "uefi")[1]
+            wait_for(is_held)
+            (host,) = [each for each in (B, B2) if notes_on(lab, each, "preparing")]
             lab.command("strike", "kill", host)
             lab.gangway("drains", "cancel")
         drain.wait(120)
+        arriving = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_MIGRATION]
+        wait_for(lambda: fleet.domain(host, "uefi").state() == arriving)
+        fleet.domain(host, "uefi").destroy()
         await_end_of_abort(lab, fleet, "uefi")
     domain.migrateToURI3(fleet.uris[host], {}, MIGRATE)
     wait_for(lambda: states() == {host: "running"})

@@ -7,8 +7,7 @@ is off, so the emulated guest is started on its neighbour. With `control`, no ho
 import shutil
 from pathlib import Path
 
-from common import ask, lab_up
-from gangway_lab import processes
+from common import ask, confirm_off, hosts_with, lab_up
 from harness import scenario, vms, wait_for
 from ops import CONTROL, WITH_TRIGGER, judge, within
 from storage_lab import await_marks
@@ -36,16 +35,12 @@ def case():
             lab.command("undo", "power-loss", name)
         wait_for(lambda: len(disputing(lab)) == (1 if WITH_TRIGGER else 3))
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+        confirm_off(lab, source)
 
-        def hosts():
-            spec = str(lab.layout.guest_spec(GUEST))  # another process may have a dead one's id
-            lines = lab.log(GUEST)
-            return sorted({e["host"] for e in lines if spec in processes.arguments(e["pid"])})
-
-        assert hosts()
-        within(30, lambda: len(hosts()) > 1)
+        assert hosts_with(lab, GUEST)
+        within(30, lambda: len(hosts_with(lab, GUEST)) > 1)
         print("vm list:", {key: lab.vms()[GUEST][key] for key in ("host", "state", "last_error")})
-        return len(hosts()) > 1, f"the guest runs on {hosts()}"
+        return len(hosts_with(lab, GUEST)) > 1, f"the guest runs on {hosts_with(lab, GUEST)}"
 
 
 judge(case)

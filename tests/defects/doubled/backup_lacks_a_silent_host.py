@@ -8,7 +8,7 @@ a second time. With `control` the rack was added before the backup.
 
 import sys
 
-from common import ask, attempt, hosts_with, lab_up
+from common import ask, attempt, confirm_off, hosts_with, lab_up
 from harness import scenario, vms, wait_for
 from ops import B, B2, all_live, judge, within
 from storage_lab import await_marks, copy_store
@@ -38,7 +38,7 @@ def case():
         copy_store(lab, "backup", "live")
         wait_for(lambda: len(disputing(lab)) == 2)
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
-        wait_for(lambda: attempt(lab, "host", "confirm-off", source)[0] == 0)
+        confirm_off(lab, source)
         assert home in hosts_with(lab, GUEST)
         within(40, lambda: len(hosts_with(lab, GUEST)) > 1)
         print("vm list:", {key: lab.vms()[GUEST][key] for key in ("host", "state", "last_error")})

@@ -9,7 +9,7 @@ With `control` the backup is taken just before B is confirmed off.
 
 import sys
 
-from common import ask, attempt, hosts_with, lab_up
+from common import ask, confirm_off, hosts_with, lab_up
 from harness import scenario, vms, wait_for
 from ops import B, B2, all_live, judge, within
 from storage_lab import await_marks, copy_store
@@ -22,14 +22,10 @@ def case():
     with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2))) as lab:
         source = lab.vms()[GUEST]["host"]
         (neighbour,) = {"r01-h01", "r01-h02"} - {source}
-
-        def confirm_off(host):
-            wait_for(lambda: attempt(lab, "host", "confirm-off", host)[0] == 0)
-
         lab.command("strike", "power-loss", "r02", "--no-confirm")
         if "control" in sys.argv:
             copy_store(lab, "live", "backup")
-        confirm_off(B), confirm_off(B2)
+        confirm_off(lab, B, B2)
         if "control" not in sys.argv:
             copy_store(lab, "live", "backup")
         lab.command("undo", "power-loss")
@@ -39,12 +35,12 @@ def case():
         assert home in (B, B2)
         await_marks(lab, neighbour, B, B2)
         lab.command("strike", "power-loss", source, "--no-confirm")
-        confirm_off(source)
+        confirm_off(lab, source)
         lab.command("strike", "kill", home)
         copy_store(lab, "backup", "live")
         wait_for(lambda: len(disputing(lab)) == 2)
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
-        confirm_off(source)  # it is still off
+        confirm_off(lab, source)  # it is still off
         assert home in hosts_with(lab, GUEST)
         within(40, lambda: len(hosts_with(lab, GUEST)) > 1)
         print("vm list:", {key: lab.vms()[GUEST][key] for key in ("host", "state", "last_error")})

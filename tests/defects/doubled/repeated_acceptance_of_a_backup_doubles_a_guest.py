@@ -7,30 +7,14 @@ other was added.
 
 # Breaks: A5, C1
 
-import shutil
-from pathlib import Path
-
-from common import ask, attempt, lab_up
-from gangway_lab import processes
+from common import ask, attempt, confirm_off, hosts_with, lab_up
 from harness import scenario, vms, wait_for
-from ops import CONTROL, WITH_TRIGGER, judge, within
-from storage_lab import await_marks
+from ops import WITH_TRIGGER, judge, within
+from storage_lab import await_marks, copy_store
 from test_wrong_store import disputing
 
 GUEST = "web-0001"
 ADDED, OFF, OTHER = "r02-h01", "r02-h02", "r02-h03"
-
-
-def copy_store(lab, source, target):
-    """The control hosts lose power meanwhile."""
-    for name in CONTROL:
-        lab.command("strike", "power-loss", name)
-    for name in CONTROL:
-        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
-        shutil.rmtree(places[target], ignore_errors=True)
-        shutil.copytree(places[source], places[target])
-    for name in CONTROL:
-        lab.command("undo", "power-loss", name)
 
 
 def case():
@@ -58,20 +42,17 @@ def case():
         wait_for(lambda: len(disputing(lab)) == 2)
         store = ask(lab, "status")["store_id"]
         lab.gangway("store", "accept", store)
+        confirm_off(lab, source, OFF)
         wait_for(lambda: "the same hosts" in vm()["last_error"])
 
-        def hosts():
-            spec = str(lab.layout.guest_spec(GUEST))  # another process may have a dead one's id
-            lines = lab.log(GUEST)
-            return sorted({e["host"] for e in lines if spec in processes.arguments(e["pid"])})
-
-        assert hosts() == [ADDED]
+        assert hosts_with(lab, GUEST) == [ADDED]
         lab.command("undo", "power-loss", OFF)
         wait_for(lambda: disputing(lab) == [OFF])
         lab.gangway("store", "accept", store)
-        within(30, lambda: len(hosts()) > 1)
+        confirm_off(lab, source)
+        within(30, lambda: len(hosts_with(lab, GUEST)) > 1)
         print("vm list:", {key: vm()[key] for key in ("host", "state", "last_error")})
-        return len(hosts()) > 1, f"the guest runs on {hosts()}"
+        return len(hosts_with(lab, GUEST)) > 1, f"the guest runs on {hosts_with(lab, GUEST)}"
 
 
 judge(case)

@@ -6,29 +6,13 @@ one is started a second time. With `control` the backup is taken before the loss
 
 # Breaks: A5, C1
 
-import shutil
-from pathlib import Path
-
-from common import ask, attempt, lab_up
-from gangway_lab import processes
+from common import ask, attempt, confirm_off, hosts_with, lab_up
 from harness import scenario, vms, wait_for
-from ops import B, B2, CONTROL, WITH_TRIGGER, judge, within
-from storage_lab import await_marks
+from ops import B, B2, WITH_TRIGGER, judge, within
+from storage_lab import await_marks, copy_store
 from test_wrong_store import disputing
 
 GUEST = "web-0001"
-
-
-def copy_store(lab, source, target):
-    """The control hosts lose power meanwhile."""
-    for name in CONTROL:
-        lab.command("strike", "power-loss", name)
-    for name in CONTROL:
-        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
-        shutil.rmtree(places[target], ignore_errors=True)
-        shutil.copytree(places[source], places[target])
-    for name in CONTROL:
-        lab.command("undo", "power-loss", name)
 
 
 def case():
@@ -56,16 +40,12 @@ def case():
         wait_for(lambda: len(disputing(lab)) == 2)
         print("before the acceptance:", vm()["state"])
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+        confirm_off(lab, source)
 
-        def hosts():
-            spec = str(lab.layout.guest_spec(GUEST))  # another process may have a dead one's id
-            lines = lab.log(GUEST)
-            return sorted({e["host"] for e in lines if spec in processes.arguments(e["pid"])})
-
-        assert hosts()
-        within(30, lambda: len(hosts()) > 1)
+        assert hosts_with(lab, GUEST)
+        within(30, lambda: len(hosts_with(lab, GUEST)) > 1)
         print("vm list:", {key: vm()[key] for key in ("host", "state", "last_error")})
-        return len(hosts()) > 1, f"the guest runs on {hosts()}"
+        return len(hosts_with(lab, GUEST)) > 1, f"the guest runs on {hosts_with(lab, GUEST)}"
 
 
 judge(case)

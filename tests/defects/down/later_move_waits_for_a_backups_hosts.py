@@ -5,29 +5,14 @@ paused instance, since that move is newer than the backup. With `control` the re
 
 # Breaks: A4, A6, C8
 
-import shutil
-from pathlib import Path
-
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
-from ops import CONTROL, WITH_TRIGGER, judge, last_line, within
-from storage_lab import await_marks
+from ops import WITH_TRIGGER, judge, last_line, within
+from storage_lab import await_marks, copy_store
 from test_commit import GUEST, resumed_in_a_drain
 from test_wrong_store import disputing
 
 RETIRED = "r01-h02"
-
-
-def copy_store(lab, source, target):
-    """The control hosts lose power meanwhile."""
-    for name in CONTROL:
-        lab.command("strike", "power-loss", name)
-    for name in CONTROL:
-        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
-        shutil.rmtree(places[target], ignore_errors=True)
-        shutil.copytree(places[source], places[target])
-    for name in CONTROL:
-        lab.command("undo", "power-loss", name)
 
 
 def case():

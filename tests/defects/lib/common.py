@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from gangway_lab import processes
-from harness import BIN, Lab, execute
+from harness import BIN, Lab, execute, wait_for
 
 TREE = Path(__file__).resolve().parents[3]
 
@@ -44,6 +44,12 @@ def attempt(lab, *arguments, timeout=300):
 def json_in(said):
     """Of all that a command printed. After 3 s it also says that it is waiting for a coordinator."""
     return json.JSONDecoder().raw_decode(said)[0]
+
+
+def confirm_off(lab, *hosts):
+    """The lab says so only once, and a store that is restored has to be told again."""
+    for host in hosts:
+        wait_for(lambda: attempt(lab, "host", "confirm-off", host)[0] == 0)
 
 
 def notes_on(lab, host, name):

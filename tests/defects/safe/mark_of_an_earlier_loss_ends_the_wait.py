@@ -7,30 +7,17 @@ FIRST lost store, whose revisions went higher. The wait must stay. With `control
 
 # Breaks: E1, G2
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
-from ops import CONTROL, WITH_TRIGGER, judge, last_line
-from storage_lab import await_marks, etcdctl
+from ops import WITH_TRIGGER, judge, last_line
+from storage_lab import await_marks, copy_store, etcdctl
 from test_wrong_store import disputing
 
 OFF, ADDED = "r02-h02", "r03-h02"
 OTHERS = "r01-h01", "r02-h01", "r03-h01"
-
-
-def copy_store(lab, source, target):
-    """The control hosts lose power meanwhile."""
-    for name in CONTROL:
-        lab.command("strike", "power-loss", name)
-    for name in CONTROL:
-        places = {"live": Path(lab.hosts()[name]["data_dir"], "store"), "backup": lab.folder / name}
-        shutil.rmtree(places[target], ignore_errors=True)
-        shutil.copytree(places[source], places[target])
-    for name in CONTROL:
-        lab.command("undo", "power-loss", name)
 
 
 def case():

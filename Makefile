@@ -19,7 +19,7 @@ PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) -
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long test-upgrade known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
 
 build: configure
 	$(CMAKE_BUILD)
@@ -92,6 +92,15 @@ end-to-end-long: kvm-host
 # The tests that are expected to fail. Each shows one of the README's known issues.
 known-issues: test-programs kvm-host
 	$(PYTEST) -m 'known_issue and not slow' -rX
+
+# Upgrades clusters of the releases with protocols 5 and 6, which it builds from git's history.
+# With STORED=tests/upgrade it renews the files from which tests/e2e/test_upgrade.py starts.
+OLD_BINS = $(foreach commit,3253054 872b4a4a,$(BUILD)/releases/$(commit)/build/bin)
+$(BUILD)/releases/%/build/bin/gangwayd: | configure
+	tests/upgrade/build-release $* $(BUILD)/releases/$*
+test-upgrade: END_TO_END := tests/e2e/upgrade_live.py
+test-upgrade: test-programs $(OLD_BINS:=/gangwayd)
+	GANGWAY_OLD_BINS="$(OLD_BINS)" GANGWAY_STORED=$(STORED) $(PYTEST)
 
 # What is too long for CI. `make campaigns SEED=7 ONLY="promises year"` chooses.
 campaigns: all-programs

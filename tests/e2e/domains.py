@@ -28,10 +28,11 @@ def disk(path):
 class Fleet(Hosts):
     """A lab whose hosts all have libvirt, and no guest yet."""
 
-    def __init__(self, lab, hosts=(1, 2), tpms=False, **libvirt):
-        document = cluster(hosts=hosts, user="root")
+    def __init__(self, lab, hosts=(1, 2), tpms=False, guests=(), **libvirt):
+        document = cluster(*guests, hosts=hosts, user="root")
         document["libvirt"] |= libvirt
-        del document["vms"]
+        if not guests:
+            del document["vms"]
         lab.up(document)
         super().__init__(lab)
         self.lab = lab

@@ -1,0 +1,177 @@
+"""Upgrades a cluster of an earlier release's real programs. `make test-upgrade` builds and runs them.
+
+GANGWAY_OLD_BINS lists their folders. Each run leaves what that release had stored in the folder
+GANGWAY_STORED, if that is set. test_upgrade.py starts from those files.
+"""
+
+import base64
+import functools
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import harness
+import libvirt
+import pytest
+from domains import Fleet, disk, xml
+from harness import BIN, etcdctl, execute, vms, wait_for
+from upgrades import CONTROLS, EMULATED, HOME, HOSTS, LOST, OFF, OTHERS
+from upgrades import check_upgraded, is_guarded, old_files, processes_of, readings
+
+# Each host runs the old daemon until the file "upgraded" is beside its configuration.
+SWITCH = """#!/bin/sh
+for config; do :; done
+[ -e "${{config%/*}}/upgraded" ] && exec '{new}/gangwayd' "$@"
+'{old}/gangwayd' --version | grep -q 'protocol 5' && sed -i '/^rack = "outside"/d' "$config"
+exec '{old}/gangwayd' "$@"
+"""
+TABLES = "guests moves drains retired events groups places leftovers take-ups".split()
+
+
+def mixed_programs(folder, old):
+    (folder / "bin").mkdir()
+    (folder / "lib").symlink_to(BIN.parent / "lib")
+    shutil.copy(BIN / "gangway-lab", folder / "bin")
+    for program in ("gangway", "gangway-guest", "gangway-slow-sync"):
+        (folder / "bin" / program).symlink_to(BIN / program)
+    (folder / "bin/gangwayd").write_text(SWITCH.format(new=BIN, old=old))
+    (folder / "bin/gangwayd").chmod(0o755)
+    return folder / "bin"
+
+
+def upgrade(lab, host):
+    lab.command("strike", "kill", host)
+    (lab.layout.host(host).home / "upgraded").touch()
+    lab.command("undo", "kill")
+
+
+def make_history(fleet, gangway):
+    """LOST was confirmed off, and its domains were restarted if they could be. OFF is only silent."""
+    lab = fleet.lab
+    listed = lambda: {vm["name"]: vm for vm in json.loads(gangway("vm", "list", "--json").stdout)}
+    runs = lambda *names: all(listed().get(name, {}).get("state") == "running" for name in names)
+    fleet.start(HOME, "moved", autostart=True)
+    wait_for(lambda: runs("moved", EMULATED))
+    gangway("drain", "r01", "--max-pause", "60s")
+    gangway("uncordon", "r01")
+    gangway("cordon", OFF)
+    gangway("group", "set", "db", "--separate-hosts", "--max-moving", "1")
+    gangway("rack", "set-cap", "r02", "300Mbps")
+
+    fleet.start(HOME, "own", autostart=True)
+    fleet.connection(HOME).createXML(xml("transient"))
+    suspended = fleet.start(HOME, "suspended")
+    for host, name in ((LOST, "left"), (LOST, "gone"), (OFF, "waits"), (OFF, "taken")):
+        fleet.start(host, name, autostart=True)
+    fleet.start(OFF, "manual")
+    (lab.layout.host(LOST).libvirt / "lib/local.raw").write_bytes(bytes(512))
+    fleet.start(LOST, "failed", devices=disk("/var/lib/local.raw"), autostart=True)
+    wait_for(lambda: runs(*"own transient suspended left gone waits taken manual failed".split()))
+    suspended.suspend()
+    gangway("vm", "label", "own", "--group", "db")
+    stored = {host: stored_by(fleet, host) for host in (LOST, OFF)}
+
+    # The old release restarts a domain only once every other host has answered.
+    subprocess.run(["sync", "-f", lab.layout.host(LOST).libvirt], check=True)
+    fleet.cut_power(LOST)
+    for name in ("left", "gone"):
+        wait_for(lambda: runs(name) and listed()[name]["host"] != LOST)
+    fleet.domain(listed()["gone"]["host"], "gone").destroy()
+    wait_for(lambda: "gone" not in listed() and "failed" in gangway("events").stdout)
+    fleet.cut_power(OFF, confirm=False)
+    return stored | {host: stored_by(fleet, host) for host in (HOME, *OTHERS)}
+
+
+def encoded(root, files):
+    return {
+        str(file.relative_to(root)): base64.b64encode(file.read_bytes()).decode() for file in files
+    }
+
+
+def stored_by(fleet, host):
+    files = fleet.lab.layout.host(host)
+    domains = [
+        {
+            "xml": each.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE),
+            **vars(fleet.copy(host, each.name())),
+        }
+        for each in fleet.connection(host).listAllDomains()
+    ]
+    kept = (*files.data_dir.glob("vault/*"), *files.data_dir.glob("epochs"))
+    return {
+        "boot_id": files.boot_id.read_text(),
+        "domains": domains,
+        "libvirt": encoded(
+            files.libvirt, (*old_files(fleet.lab, host), *files.libvirt.glob("lib/*.raw"))
+        ),
+        "data_dir": encoded(files.data_dir, filter(Path.is_file, kept)),
+    }
+
+
+def records_in(lab):
+    entries = json.loads(etcdctl(lab, "get", "--from-key", "/", "--write-out", "json"))["kvs"]
+    records = {base64.b64decode(each["key"]).decode(): each.get("value", "") for each in entries}
+    prefixes = "~/domains/", *(f"/gangway/{table}/" for table in TABLES)
+    return {key: value for key, value in records.items() if key.startswith(prefixes)}
+
+
+@pytest.fixture(params=os.environ["GANGWAY_OLD_BINS"].split())
+def old(request, lab, monkeypatch):
+    """The old release's `gangway`. The lab starts with that release's daemons."""
+    programs = Path(request.param).resolve()
+    monkeypatch.setattr(harness, "BIN", mixed_programs(lab.folder, programs))
+    return functools.partial(execute, programs / "gangway", "--config", lab.layout.client_config)
+
+
+def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
+    fleet = Fleet(lab, HOSTS, guests=[vms(count=1, memory="16KiB", dirty="0kB/s")])
+    hosts = make_history(fleet, old)
+    before, processes = readings(old, lab.folder / "image"), processes_of(fleet)
+    emulated = lab.log(EMULATED)
+    stored = {"store": records_in(lab), "hosts": hosts, "readings": before}
+
+    upgrade(lab, HOME)  # too early, which does no harm
+    for host in (*CONTROLS, *OTHERS):
+        upgrade(lab, host)
+
+    def bring_back():
+        lab.command("undo", "power-loss")
+        for host, name in ((LOST, "left"), (OFF, "taken")):
+            fleet.wait_for_libvirtd(host)
+            wait_for(lambda: "upgrade the older" in fleet.log(host))
+            assert is_guarded(fleet, host, name)
+            upgrade(lab, host)
+
+    version = execute(old.args[0].with_name("gangwayd"), "--version").stdout
+    protocol = int(re.search(r"protocol (\d+)", version)[1])
+    check_upgraded(fleet, protocol, before, processes, bring_back)
+    assert lab.log(EMULATED) == emulated and lab.vms()[EMULATED]["state"] == "running"
+    if folder := os.environ.get("GANGWAY_STORED"):
+        Path(folder, f"protocol-{protocol}.json").write_text(json.dumps(stored, indent=1) + "\n")
+
+
+def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(lab, old):
+    fleet = Fleet(lab)
+    began, go, hook = (lab.folder / name for name in ("began", "go", "hook"))
+    hook.write_text(f"#!/bin/sh\ntouch {began}\nuntil [ -e {go} ]; do sleep 0.1; done\n")
+    hook.chmod(0o755)
+    fleet.configure([HOME], "hooks", before_move=[str(hook)], timeout="45s")
+    fleet.start(HOME, "db", autostart=True)
+    fleet.wait_until_listed({"db": HOME})
+    old("drain", "r01", "--max-pause", "60s", "--detach")
+    wait_for(began.exists)
+
+    files = lab.layout.host("control-3")
+    upgrade(lab, "control-3")
+    wait_for(lambda: "is still moving db" in files.log.read_text())
+    go.touch()
+    old("drain", "r01", "--max-pause", "60s")
+    ((host, copy),) = fleet.copies("db").items()
+    for each in (*CONTROLS, *fleet.uris):
+        upgrade(lab, each)
+    fleet.wait_until_live()
+    assert fleet.wait_until_at_rest("db", copy) == host != HOME
+    wait_for(lambda: not [log for log in lab.layout.disks.glob("*/vault/*.log")])

@@ -1,0 +1,121 @@
+"""What both tests of the upgrade expect. upgrade_live.py says how the old cluster came to be."""
+
+import hashlib
+import json
+
+import libvirt
+import pytest
+from harness import etcdctl, wait_for
+from virt import FENCED, Copy, move_files
+
+HOME, LOST, OFF = "r01-h01", "r01-h02", "r01-h03"
+OTHERS = "r02-h01", "r02-h02"
+CONTROLS = "control-1", "control-2", "control-3"
+HOSTS = 3, 2
+EMULATED = "web-0001"
+STARTED, SHUT_OFF = Copy("running", True, True), Copy("shut off", True, True)
+
+
+def readings(gangway, image):
+    """What an administrator can read of the cluster's past."""
+    ask = lambda *words, **how: json.loads(gangway(*words, "--json", **how).stdout)
+    gangway("vm", "export-image", EMULATED, image)
+    return {
+        "drains": [
+            ask("drains", "report", drain["id"], status=3) for drain in ask("drains", "list")
+        ],
+        "events": ask("events", "--limit", "1000"),
+        "groups": ask("group", "list"),
+        "cordons": {host["name"]: host["cordoned"] for host in ask("host", "list")},
+        "image": hashlib.sha256(image.read_bytes()).hexdigest(),
+    }
+
+
+def assert_includes(new, old, path=""):
+    """Replies may have gained fields, and lists may have grown. Safety is judged anew."""
+    if isinstance(old, dict):
+        for key in old.keys() - {"safe_to_switch_off", "not_safe_because", "inactive_domains"}:
+            assert_includes(new[key], old[key], f"{path}/{key}")
+    elif isinstance(old, list):
+        for i, each in enumerate(old):
+            assert_includes(new[i], each, f"{path}/{i}")
+    else:
+        assert new == old, path
+
+
+def processes_of(fleet):
+    """The state and the QEMU of each domain, on the hosts that have power."""
+    found = {}
+    for host in (HOME, *OTHERS):
+        run = fleet.lab.layout.host(host).libvirt_run / "libvirt/qemu"
+        for domain in fleet.connection(host).listAllDomains():
+            pid = domain.isActive() and (run / f"{domain.name()}.pid").read_text()
+            found[domain.name(), host] = fleet.copy(host, domain.name()), pid
+    return found
+
+
+def old_files(lab, host):
+    """The old notes and hooks, and the copies from which a boot would put the hooks back."""
+    root = lab.layout.host(host).libvirt
+    patterns = "etc/gangway/*", "lib/gangway-guard/*", "etc/hooks/qemu.d/gangway*"
+    files = (file for pattern in patterns for file in root.glob(pattern))
+    return [file for file in files if file.is_file() and file.name != "gangway-move"]
+
+
+def is_guarded(fleet, host, name):
+    with pytest.raises(libvirt.libvirtError, match=FENCED):
+        fleet.domain(host, name).create()
+    return fleet.copy(host, name).state == "shut off"
+
+
+def check_upgraded(fleet, protocol, before, processes, bring_back):
+    """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two."""
+    lab = fleet.lab
+    fleet.wait_until_live((HOME, *OTHERS))
+    wait_for(lambda: not move_files(lab))
+    assert processes_of(fleet) == processes
+    active = {name: host for (name, host), (_, pid) in processes.items() if pid}
+    wait_for(lambda: fleet.running().items() >= active.items())
+    assert_includes(readings(lab.gangway, lab.folder / "image"), before)
+    racks = json.loads(lab.gangway("status", "--json").stdout)["racks"]
+    assert [int(rack["uplink"]["cap_bits_per_second"]) for rack in racks] == [400e6, 300e6]
+    for name in (*active, "waits", "manual", "taken", "failed"):
+        assert f"<name>{name}</name>" in lab.gangway("vm", "definition", name).stdout
+    wait_for(lambda: f"{OFF} has it" in lab.vms().get("waits", {}).get("last_error", ""))
+    told = "".join(events_of(lab, "coordinator", "failed"))
+    # Protocol 5 kept a lost domain's record as running until it could restart it.
+    assert ("no longer restarts domains" in told) == (protocol == 6)
+    wait_for(lambda: f"{LOST} has it" in lab.vms().get("failed", {}).get("last_error", ""))
+
+    # What an administrator does in place of a restart.
+    lab.gangway("host", "confirm-off", OFF)
+    taken = fleet.connection(HOME).defineXML(lab.gangway("vm", "definition", "taken").stdout)
+    lab.gangway("vm", "settle", "taken", "--on", HOME)
+    taken.create()
+
+    bring_back()
+    fleet.wait_until_live()
+    wait_for(lambda: not move_files(lab))
+    for name, host in (("waits", OFF), ("failed", LOST)):
+        wait_for(lambda: fleet.copies(name) == {host: STARTED})
+    assert fleet.copies("manual") == {OFF: Copy("shut off", True, False)}
+    fleet.domain(OFF, "manual").create()
+    assert list(fleet.copies("taken")) == [HOME]
+    for name in ("left", "gone"):
+        assert len(fleet.copies(name)) == 1 and LOST not in fleet.copies(name)
+        wait_for(lambda: "a copy is in" in "".join(events_of(lab, LOST, name)))
+    assert processes_of(fleet).items() >= processes.items()
+    assert not [file for host in fleet.uris for file in old_files(lab, host)]
+    keys = etcdctl(lab, "get", "--prefix", "--keys-only", "/gangway/").decode().split()
+    assert [key for key in keys if key.split("/")[2] in ("guests", "leftovers", "take-ups")] == [
+        f"/gangway/guests/{EMULATED}"
+    ]
+
+    fleet.drain(HOME)
+    assert list(fleet.copies("own").values()) == [STARTED]
+    assert lab.vms()["own"]["group"] == "db"
+
+
+def events_of(lab, actor, subject):
+    events = json.loads(lab.gangway("events", "--json").stdout)
+    return [e["text"] for e in events if (e["actor"], e["subject"]) == (actor, subject)]

@@ -8,4 +8,9 @@ Cause: hostile. State: partly fixed.
 **The cost.** 8 bytes for each host in each survey.
 **What is left.** The fingerprints, while a drain may enter the rack. For tenants that share pages no fix is possible: a destination must learn that a neighbour has a page, in order not to pull it.
 An isolated tenant's could have a key of their own. But each host that runs one of its guests needs that key, and a host names its own domains' tenants, so it would get the key by asking. Administrators would have to choose each tenant's hosts first, which was not built.
+Three more ways were worked out by reading, and none was built:
+- A key that the ledger gives only to the ends of that tenant's moves. But a fetch carries its seed, and a dedup server can name itself as the holder, and so be sent that seed. Mirrors need it too.
+- Listing no isolated guest in the index, and sampling none. That closes it for guests that stay, but their tenant's arriving guests then pull pages that the rack has.
+- The same, only for the tenants that the drain does not move. That costs no page, and would pass the script. The gang and the survey must then name those that it moves. It is the next step, and leaves the moving tenants exposed.
+
 **The test.** `tests/defects/hostile/leader_samples_a_neighbours_pages.py`. For what is left, `tests/defects/hostile/host_tests_a_guessed_page.py`.

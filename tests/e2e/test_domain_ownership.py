@@ -142,3 +142,23 @@ def test_a_destination_that_returns_with_an_empty_data_disk_does_not_start_what_
     lab.command("undo")
     assert fleet.wait_until_at_rest("web", AUTOSTARTED) == SOURCE
     assert starts_on(lab, destination, "web") == 1
+
+
+@pytest.mark.long
+def test_a_second_copy_is_reported_until_it_has_gone(lab):
+    fleet, other = Fleet(lab), "r02-h01"
+    definition = fleet.start(SOURCE, "web", autostart=True).XMLDesc()
+    fleet.wait_until_listed({"web": SOURCE})
+    note = lambda: lab.vms()["web"]["last_error"]
+    mistake = fleet.connection(other).createXML(definition)
+    wait_for(lambda: [event["kind"] for event in lab.events("web")] == ["doubled"])
+    assert f"both {SOURCE} and {other}" in note()
+    assert "RUNS TWICE" in lab.gangway("status").stdout
+    mistake.destroy()
+    wait_for(lambda: not note())
+
+    fleet.connection(other).createXML(definition)
+    wait_for(note)
+    fleet.cut_power(other)
+    wait_for(lambda: not note())
+    assert fleet.running() == {"web": SOURCE} and fleet.copy(SOURCE, "web") == AUTOSTARTED

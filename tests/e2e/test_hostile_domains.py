@@ -288,7 +288,7 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
         assert outcome(name) and "renamed" in outcome(name)[1]
 
     lab.gangway("drains", "watch", status=3)
-    files[1].write_bytes(files[0].read_bytes())
+    files[0].write_bytes(files[1].read_bytes())
     fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), PRECIOUS])  # a template
     said = fleet.drain("r01", status=3)
     assert fleet.running()["reader"] == VICTIM, said

@@ -127,7 +127,10 @@ def test_a_copy_whose_record_is_lost_is_left_to_the_administrator(lab):
     lab.gangway("store", "accept", status(lab)["store_id"])
     wait_for(lambda: "leaving it as it is" in fleet.log(SOURCE))
     assert fleet.domain(SOURCE, "web").state()[0] == libvirt.VIR_DOMAIN_PAUSED
-    assert try_to_resume(fleet, SOURCE, "web") is None
+    wait_for(lambda: "gangway vm settle web" in lab.gangway("vm", "list").stdout)
+    lab.gangway("vm", "settle", "web", "--on", SOURCE)
+    fleet.domain(SOURCE, "web").create()  # it has run elsewhere, so that copy was stale
+    wait_for(lambda: boots(lab, "web") == 2)
 
 
 def test_a_quiet_stop_ends_without_the_store_though_the_daemon_restarts_in_it(lab):

@@ -55,11 +55,9 @@ def test_a_host_without_libvirt_uri_is_not_safe_while_a_domain_runs_there(lab):
     file.write_text(tables.dumps(config))
     lab.command("strike", "kill", HOST)
     lab.command("undo", "kill")
-    hosts = lambda: json.loads(lab.gangway("host", "list", "--json").stdout)
-    wait_for(lambda: hosts()[0]["unmanaged_guests"] == ["known"])
-    known.destroy()
     fleet.wait_until_listed({})
-    wait_for(lambda: hosts()[0]["unmanaged_guests"] == [])
+    assert "known" in fleet.drain("r01", status=3)
+    known.destroy()
 
     fleet.drain("r01")
     known.create()

@@ -15,7 +15,7 @@ from harness import scenario, wait_for
 
 libvirt.registerErrorHandler(lambda *_: None, None)  # or it prints each error that it raises
 
-FENCED = "Gangway"  # in the error of a start that a move file prevents
+FENCED = "Gangway may have moved"  # in the error of a start that a move file prevents
 MOVES = "etc/gangway/moves"
 
 
@@ -270,4 +270,4 @@ def incoming_qemus_held(lab):
         yield gate.read_text
     finally:
         for file in (*scripts, gate):
-            file.unlink()
+            file.unlink(missing_ok=True)  # a loss of power may have taken it

@@ -13,12 +13,13 @@ bool has_libvirt_in(const Path& folder) {
 // down.
 proto::LibvirtAnswer list_unmanaged_domains(const Path& folder) {
   proto::LibvirtAnswer answer;
+  proto::Inventory& inventory = *answer.mutable_inventory();  // an empty one is an answer too
   std::error_code failure;
   std::filesystem::directory_iterator file;
   if (!folder.empty()) file = std::filesystem::directory_iterator(folder / "qemu", failure);
   for (; !failure && file != std::filesystem::directory_iterator(); file.increment(failure)) {
     if (file->path().extension() != ".xml") continue;
-    proto::Inventory::Domain& domain = *answer.mutable_inventory()->add_domains();
+    proto::Inventory::Domain& domain = *inventory.add_domains();
     domain.set_state(proto::Inventory::Domain::ACTIVE);
     // An Error's text is valid UTF-8, as the answer must be.
     const std::string name = Error(Error::kFailed, "{}", file->path().stem().string()).what();

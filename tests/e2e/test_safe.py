@@ -55,13 +55,13 @@ def test_a_host_without_libvirt_uri_is_not_safe_while_a_domain_runs_there(lab):
     file.write_text(tables.dumps(config))
     lab.command("strike", "kill", HOST)
     lab.command("undo", "kill")
-    fleet.wait_until_listed({})
-    assert "known" in fleet.drain("r01", status=3)
     known.destroy()
+    fleet.wait_until_listed({})
 
     fleet.drain("r01")
     known.create()
     assert verdicts(lab) == {False}
+    assert "domain known" in lab.gangway("drains", "watch", status=3).stdout
     known.destroy()
     wait_for(lambda: verdicts(lab) == {True})
 

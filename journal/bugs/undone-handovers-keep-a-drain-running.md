@@ -1,8 +1,8 @@
 # A drain whose handovers are all undone gives up late
-Cause: stalls. State: open.
+Cause: stalls. State: fixed.
 
 **Found by.** An independent tester of the fixes.
 **How it showed.** Another process locked a domain's disk in each pause, so no destination could resume it. The drain gave up after 410 s and 53 handovers, each with a pause. The guest ran on at its source.
-**What caused it.** Each handover starts the 2 minutes again. That was run for a domain that was started during the drain, for which it is [new](short-lived-domains-keep-a-drain-running.md). By reading, it has always been so for the others.
-**What was tried.** Nothing. It was found after the last change of the code.
-**The test.** `tests/defects/stalls/undone_handovers_keep_a_drain_running.py`, also with `late`. It runs only with `GANGWAY_SLOW_SCRIPTS=1`.
+**What caused it.** Each handover starts the 2 minutes again, and one that was undone was recorded like any other fault.
+**The fix.** Such a move has the cause `HANDOVER_UNDONE`, and a guest is refused after three. Each goes to another host if there is one, and the third to another rack. The same case now ends after 15 s, with QEMU's reason.
+**The test.** `tests/unit/control/leaving_guest_test.cc::GivesUpOnAGuestAfterThreeUndoneHandovers`, and `tests/unit/ledger/uncommitted_test.cc::ItGoesBackOnlyInTheSameBootAndBeforeItHasRun` for the cause.

@@ -1,25 +1,22 @@
-#include <set>
-
 #include "placement/room.h"
 
 namespace gangway::placement {
 namespace {
 
-// A rack's hosts tend to be set up alike, so after this many the fault is taken for the rack's. A
-// guest does not leave a rack sooner, since its pages would have to cross again.
-constexpr int kFailedHostsForRack = 4;
+// A rack's hosts tend to be set up alike, so after this many failures the fault is taken for the
+// rack's. A guest does not leave a rack sooner, since its pages would have to cross again.
+constexpr int kFailuresForRack = 4;
 
 // Has a mover avoid all hosts but the least suspect of those on which it fits.
 void avoid_failed_hosts(Problem& problem, int number) {
   Problem::Mover& mover = problem.movers[number];
   std::vector<int> failed_in_rack(problem.racks.size());
-  for (const int host : std::set(mover.failed_on.begin(), mover.failed_on.end()))
-    ++failed_in_rack[problem.hosts[host].rack];
+  for (const int host : mover.failed_on) ++failed_in_rack[problem.hosts[host].rack];
   const Room room(problem);
   std::multimap<std::pair<int, int>, int> by_suspicion;
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
     if (!room.fits(number, host)) continue;
-    const int of_rack = failed_in_rack[problem.hosts[host].rack] / kFailedHostsForRack;
+    const int of_rack = failed_in_rack[problem.hosts[host].rack] / kFailuresForRack;
     by_suspicion.emplace(std::pair(std::ranges::count(mover.failed_on, host), of_rack), host);
   }
   for (const auto& [suspicion, host] : by_suspicion) {

@@ -4,7 +4,8 @@ namespace gangway::control {
 namespace {
 
 constexpr uint32_t kMaxOverruns = 5;
-constexpr uint32_t kMaxDeviceWrites = 6;  // each has cost the guest a pause
+constexpr uint32_t kMaxDeviceWrites = 6;     // each has cost the guest a pause
+constexpr uint32_t kMaxUndoneHandovers = 3;  // the same, and each has reset the StallClock
 constexpr uint32_t kMaxAttempts = 50;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kMaxBackoff = 4s;
@@ -19,18 +20,21 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   if (move.abort_cause() == proto::MoveRecord::CANCELLED) return false;
   last_failure = move.reason();
   const bool device_wrote = move.abort_cause() == proto::MoveRecord::DEVICE_WROTE;
+  const bool was_undone = move.abort_cause() == proto::MoveRecord::HANDOVER_UNDONE;
   is_unmovable_ = move.abort_cause() == proto::MoveRecord::UNMOVABLE ||
-                  (device_wrote && ++device_writes_ >= kMaxDeviceWrites);
+                  (device_wrote && ++device_writes_ >= kMaxDeviceWrites) ||
+                  (was_undone && ++undone_handovers_ >= kMaxUndoneHandovers);
   not_before = now() + std::min(kMaxBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
   ++attempts;
   bool avoid = false;
   if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
-  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM ||
+  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || was_undone ||
              ((same_host || !failed_hosts_.empty()) && !device_wrote)) {
     if (!has(failed_hosts_, move.destination()))
       not_before = std::min(not_before, now() + kBackoffBetweenHosts);
-    failed_hosts_.push_back(move.destination());
+    // An undone handover counts twice, so that the last one is tried in another rack.
+    failed_hosts_.insert(failed_hosts_.end(), was_undone ? 2 : 1, move.destination());
     avoid_until_[move.destination()] = now() + kAvoidance;
     avoid = true;
   }

@@ -11,15 +11,15 @@ namespace gangway::control {
 // alone, after ever longer delays. The drain gives up after three such failures in a row, if there
 // was no sign of trouble during them or between them. It gives up at once if the source says that
 // no move could succeed, and after a few attempts if the guest's devices keep writing as they are
-// loaded.
+// loaded, or its handovers keep being undone.
 class RetryPolicy {
  public:
   // Returns whether that destination is to be avoided for a while.
   bool note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed);
   void reset_overruns();
   Names hosts_to_avoid() const;
-  // Each host, as often as it has been avoided. A plan tries the others first, however long ago
-  // that was.
+  // Each host, as often as it has counted as failed. A plan tries the others first, however long
+  // ago that was.
   const std::vector<std::string>& failed_hosts() const { return failed_hosts_; }
   bool needs_solo_retry() const;
   bool given_up() const;  // whatever a plan might say
@@ -38,6 +38,7 @@ class RetryPolicy {
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
   uint32_t device_writes_ = 0;
+  uint32_t undone_handovers_ = 0;
   bool is_unmovable_ = false;
 };
 

@@ -223,6 +223,7 @@ Effect undo_handover(const GuestRecord& guest, const std::string& why, int64_t u
                                  : fmt::format("{} could not run it: {:.300}", guest.owner(), why);
   Effect effect = return_to_source(guest, reason, unix_ms);
   effect.move->clear_handed_over_unix_ms();
+  effect.move->set_abort_cause(MoveRecord::HANDOVER_UNDONE);
   return effect;
 }
 

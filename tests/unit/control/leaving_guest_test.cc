@@ -31,5 +31,19 @@ TEST(RetryPolicy, GivesUpOnAGuestWhoseDevicesKeepWriting) {
   EXPECT_EQ(retry.why_given_up(), move.reason());
 }
 
+TEST(RetryPolicy, GivesUpOnAGuestAfterThreeUndoneHandovers) {
+  proto::MoveRecord move;
+  move.set_abort_cause(proto::MoveRecord::HANDOVER_UNDONE);
+  move.set_reason("its disk is locked");
+  RetryPolicy retry;
+  for (const char* host : {"b1", "b2", "c1"}) {
+    EXPECT_FALSE(retry.given_up());
+    move.set_destination(host);
+    EXPECT_TRUE(retry.note_abort(move, false, true)) << "no host gets two of so few tries";
+  }
+  EXPECT_TRUE(retry.given_up());
+  EXPECT_EQ(retry.why_given_up(), move.reason());
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -109,6 +109,7 @@ TEST_F(ArrivingDomain, TheCommitAndThePauseWaitForTheDestinationsReport) {
 
 TEST_F(ArrivingDomain, ItGoesBackOnlyInTheSameBootAndBeforeItHasRun) {
   EXPECT_EQ(report(Report::NEVER_RAN).guest->owner(), "a");
+  EXPECT_EQ(report(Report::NEVER_RAN).move->abort_cause(), MoveRecord::HANDOVER_UNDONE);
   EXPECT_TRUE(report(Report::NEVER_RAN, "another boot").empty());
   write(report(Report::RESUMED));
   EXPECT_TRUE(report(Report::NEVER_RAN).empty());

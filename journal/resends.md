@@ -56,7 +56,7 @@ So promise 5 does not hold for these copies. The guarantees say so, and the figu
 | pages that could not be decoded | That takes a failure, or a chance collision. A checksum that is shorter than its block has collisions, so only sending no deltas would end them. [No guest can force one](bugs/failed-delta-is-in-no-count.md) |
 | a count that is too low after several failures | If all three hosts that knew of a crossing have lost their records, nobody knows of it. The rack is named in `uncounted_racks` |
 | a count that is too low past 50 GiB from one source | It bounds what a hostile source can make a host hold. It matters only if a whole rack has lost that much, and the rack is then named. It is unchanged |
-| small RAM blocks | [Counted, and still cross](bugs/small-ram-blocks-cross-with-each-domain.md) |
+| small RAM blocks | [Counted at first, and now shared](bugs/small-ram-blocks-cross-with-each-domain.md) |
 | off-rack replicas | [Counted, and still cross](bugs/off-rack-replica-sends-pages-that-the-rack-has.md) |
 
 **With no failure.** `gangway-sim --steering` pauses and cancels drains at random moments, half of them on links of 20 Mbps. In several hundred seeds `resent`, `lost_in_flight` and

@@ -109,7 +109,24 @@ def test_namesakes_are_told_apart_and_never_meet(lab):
     assert fleet.domain(SECOND, "web").UUIDString() == uuid
     assert list(fleet.copies("transient").values()) == [Copy("running", False, False)]
     assert lab.vms()[second]["host"] == SECOND
-    assert "of firmware and other small RAM blocks" in lab.gangway("drains", "report").stdout
+
+
+def test_the_firmware_of_two_domains_crosses_once_and_the_report_adds_up(lab):
+    fleet = Fleet(lab)
+    for name in ("one", "two"):
+        fleet.start(SOURCE, name)
+    fleet.wait_until_listed({"one": SOURCE, "two": SOURCE})
+    for name in ("one", "two"):
+        fleet.domain(SOURCE, name).suspend()  # so that nothing in those blocks changes
+
+    fleet.drain("r01")
+    drain = json.loads(lab.gangway("drains", "report", "--json").stdout)["drain"]
+    assert int(drain["pages"]["with_device_state"]) == 0
+    assert int(drain["resent"]) == 0
+    savings = {key: int(value) for key, value in drain["savings"].items()}
+    saved = savings["zero_bytes"] + savings["host_bytes"] + savings["rack_bytes"]
+    crossed = 4096 * int(drain["pages"]["crossed"])
+    assert saved + crossed == savings["memory_bytes"] + savings["rewritten_bytes"]
 
 
 def test_the_dry_run_says_why_each_domain_must_stay_and_the_drain_agrees(lab):

@@ -84,6 +84,16 @@ void add_pauses(const Records& records, api::Drain& progress) {
   if (summary.max_ms() >= progress.pause().max_ms()) *progress.mutable_pause() = summary;
 }
 
+// A domain's move also covers its display's memory and its firmware. Those are mostly zeros, and to
+// count them as saved would make the shares of its memory add up to more than the whole.
+uint64_t count_zeros_beside_memory(const proto::MoveRecord& move) {
+  const proto::PageCounts& pages = move.stats().pages();
+  const uint64_t all = pages.zero() + pages.offered();
+  const uint64_t own =
+      move.domain().definition().memory_bytes() / kPageSize + pages.offered_again();
+  return std::min(pages.zero(), all - std::min(all, own));
+}
+
 void add_moves(const Records& records, api::Drain& progress) {
   auto& totals = *progress.mutable_moves();
   uint64_t memory = 0;
@@ -111,6 +121,7 @@ void add_moves(const Records& records, api::Drain& progress) {
                             (pause.source().read_all() || pause.destination().read_all()));
     if (move.has_domain()) {
       memory += move.domain().definition().memory_bytes();
+      committed.set_zero(committed.zero() - count_zeros_beside_memory(move));
     } else if (const auto* guest = records.ledger.guests.find(move.guest())) {
       memory += guest->definition().memory_bytes();
     }

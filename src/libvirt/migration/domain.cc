@@ -111,7 +111,7 @@ std::unique_ptr<Domain> Domain::receive(const guest::Settings& settings,
   try {
     auto incoming = std::make_unique<Incoming>(settings, definition.libvirt(), notes, offer);
     auto domain = take_up(settings, definition, directory);
-    incoming->take_up(domain->memory_.process(), domain->images_);
+    incoming->take_up(domain->memory_.process(), domain->with_annex_, domain->images_);
     domain->incoming_ = std::move(incoming);
     return domain;
   } catch (const Error&) {
@@ -165,7 +165,7 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
       owners_at_destination_(notes_ / kOwnersAtDestination),
       memory_(process, find_large_blocks(process), settings.track_writes),
       images_(notes_, domain_, process),
-      outgoing_(settings.libvirt_uri, domain_, memory_, directory, images_),
+      outgoing_(settings.libvirt_uri, domain_, memory_, with_annex_, directory, images_),
       idle_job_(settings.libvirt_uri, uuid_, process) {
   outgoing_.on_saved = [this] { idle_job_.keep(now() + kLongerThanAHandover); };
   outgoing_.on_cancel = [this] { idle_job_.release(); };

@@ -32,7 +32,7 @@ class Domain final : public guest::Vmm {
   Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
          const Path& directory, const guest::Process& process);
 
-  guest::Memory& memory() override { return memory_; }
+  guest::Memory& memory() override { return with_annex_; }
   guest::Departure& departure() override { return outgoing_; }
   guest::Arrival& arrival() override;
 
@@ -77,6 +77,7 @@ class Domain final : public guest::Vmm {
   OwnerLock owners_at_source_;
   OwnerLock owners_at_destination_;
   guest::ProcessMemory memory_;
+  DomainMemory with_annex_{memory_, notes_ / "annex"};
   const ImageLinks images_;
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;

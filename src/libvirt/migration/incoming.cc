@@ -111,7 +111,9 @@ Incoming::Incoming(const guest::Settings& settings, const proto::LibvirtDomain& 
       allowed_(allowed_to_sender(settings, domain)),
       job_(prepare(settings, domain, notes, offer_)) {}
 
-void Incoming::take_up(const guest::Process& qemu, const ImageLinks& images) {
+void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
+                       const ImageLinks& images) {
+  memory_ = &memory;
   qemu_ = qemu;
   proto::DomainAnswer answer;
   answer.set_cookie(job_->cookie());
@@ -140,7 +142,7 @@ void Incoming::load_device_state(std::string_view state) {
   if (!parsed.was_running()) variables::receive(notes_, parsed.variables());
   variables::write_copy(notes_, parsed.newer_variables());
   Hold(notes_).begin(parsed.was_running());
-  job->load(std::move(*parsed.mutable_stream()), *qemu_);
+  job->load(memory_->whole_stream(parsed), *qemu_);
   if (!tpm_.empty()) sync_tree(tpm_);  // from the handover on, this host keeps the domain
 }
 

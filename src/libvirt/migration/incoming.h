@@ -7,6 +7,7 @@
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/image_links.h"
 #include "libvirt/migration/phases.h"
+#include "libvirt/qemu/domain_memory.h"
 
 namespace gangway::libvirt {
 
@@ -20,7 +21,7 @@ class Incoming final : public guest::Arrival {
            std::string_view offer);
 
   // Comes next. If that QEMU has other disks open than the source's, this ends it, and throws.
-  void take_up(const guest::Process& qemu, const ImageLinks& images);
+  void take_up(const guest::Process& qemu, const DomainMemory& memory, const ImageLinks& images);
 
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
@@ -54,6 +55,7 @@ class Incoming final : public guest::Arrival {
   std::optional<DestinationDisks> disks_;
   Path tpm_;
   std::optional<guest::Process> qemu_;
+  const DomainMemory* memory_ = nullptr;         // with the last
   std::optional<std::string> performed_cookie_;  // once loading has begun
 };
 

@@ -56,11 +56,13 @@ void drop_job(auto& owner, const std::string& name) {
 }  // namespace
 
 Outgoing::Outgoing(std::string uri, const proto::LibvirtDomain& domain,
-                   const guest::ProcessMemory& memory, Path directory, const ImageLinks& images)
+                   const guest::ProcessMemory& memory, DomainMemory& with_annex, Path directory,
+                   const ImageLinks& images)
     : uri_(std::move(uri)),
       uuid_(domain.uuid()),
       name_(domain.name()),
       memory_(memory),
+      with_annex_(with_annex),
       directory_(std::move(directory)),
       notes_(notes_of(directory_)),
       images_(images),
@@ -122,6 +124,7 @@ std::string Outgoing::begin() {
   if (const std::string reason = why_move_must_wait(name_); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
   check_blocks();
+  with_annex_.fill_annex();
   replace_unsynced_file(notes_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
   if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
@@ -317,9 +320,9 @@ std::string Outgoing::save_device_state() {
     throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
   }
   has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
-  pages_in_state_ = saved.pages;
   proto::DomainState state;
   state.set_stream(std::move(saved.stream));
+  pages_in_state_ = with_annex_.refer_to_annex(state, saved.page_offsets);
   state.set_cookie(std::move(saved.cookie));
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));

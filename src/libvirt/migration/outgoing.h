@@ -7,6 +7,7 @@
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/read_only_mounts.h"
 #include "libvirt/migration/resume_latch.h"
+#include "libvirt/qemu/domain_memory.h"
 #include "libvirt/qemu/throttle.h"
 
 namespace gangway::libvirt {
@@ -18,9 +19,9 @@ namespace gangway::libvirt {
 // reaches the destination before the pause, so after cancel() the same move can start another job.
 class Outgoing final : public guest::Departure {
  public:
-  // `memory` must outlive it. `directory` is the instance's.
+  // Both memories must outlive it. `directory` is the instance's.
   Outgoing(std::string uri, const proto::LibvirtDomain& domain, const guest::ProcessMemory& memory,
-           Path directory, const ImageLinks& images);
+           DomainMemory& with_annex, Path directory, const ImageLinks& images);
 
   std::string begin() override;
   void accept(std::string_view answer) override;
@@ -75,6 +76,7 @@ class Outgoing final : public guest::Departure {
   const std::string uuid_;
   const std::string name_;
   const guest::ProcessMemory& memory_;
+  DomainMemory& with_annex_;
   const Path directory_;
   const Path notes_;
   const Hold hold_{notes_};

@@ -187,16 +187,16 @@ void StateSaver::publish_progress(bool has_ended) {
 StateSaver::State StateSaver::finish() {
   release_qemu();
   std::string stream;
+  std::vector<size_t> offsets;
   if (suspending_.valid()) suspending_.get();
   try {
     reading_.get();
-    stream = filter_.result();
+    stream = filter_.result(&offsets);
   } catch (const Error& error) {
     throw explain(error);
   }
   has_performed();
-  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_,
-          filter_.pages_in_result()};
+  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_, std::move(offsets)};
 }
 
 // If Perform had failed first, that is why the stream has ended.

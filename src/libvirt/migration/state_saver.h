@@ -43,9 +43,9 @@ class StateSaver {
   struct State {
     std::string stream;  // as StreamFilter::result()
     std::string cookie;
-    std::string run_state;  // as StreamFilter's
-    bool was_held = false;  // or else QEMU had written all of its stream before finish()
-    size_t pages = 0;       // as StreamFilter::pages_in_result()
+    std::string run_state;             // as StreamFilter's
+    bool was_held = false;             // or else QEMU had written all of its stream before finish()
+    std::vector<size_t> page_offsets;  // in the stream
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 

@@ -36,7 +36,6 @@ constexpr uint32_t kRamVersion = 4;
 
 constexpr size_t kMaxHeaderBytes = 256 * kKiB;
 constexpr size_t kMaxBlocks = 1024;
-constexpr size_t kMaxSmallBlocksBytes = 96 * kMiB;
 constexpr size_t kMaxDevicesBytes = 16 * kMiB;
 
 constexpr uint64_t kPagesInShortRound = 2048;  // about 3 ms
@@ -306,11 +305,7 @@ std::string StreamFilter::run_state() const {
   return plain_ascii(word.substr(0, word.find('\0')));
 }
 
-size_t StreamFilter::pages_in_result() const {
-  return std::ranges::count(small_pages_, kPageSize, [](auto& page) { return page.second.size(); });
-}
-
-std::string StreamFilter::result() const {
+std::string StreamFilter::result(std::vector<size_t>* offsets) const {
   check_complete();
   std::string out = header_;
   if (announces_switchover_) {
@@ -330,6 +325,7 @@ std::string StreamFilter::result() const {
       append_number(out, blocks_[block].name.size(), 1);
       out += blocks_[block].name;
     }
+    if (offsets != nullptr && kind == kWholePage) offsets->push_back(out.size());
     out += content;
   }
   append_number(out, kEndOfSection, 8);

@@ -22,6 +22,7 @@ namespace gangway::libvirt {
 // Gangway moves the larger RAM blocks itself: the guest's RAM, a display's memory, and OVMF. The
 // others are part of the device state. They include the ACPI tables, whose size loading may change.
 constexpr uint64_t kMaxSmallBlockBytes = 2 * kMiB;
+constexpr size_t kMaxSmallBlocksBytes = 96 * kMiB;  // together
 
 // Reads QEMU's stream, and makes a short one that has no pages of large blocks, and only the last
 // version of the other pages. It does no I/O, and does not trust the stream.
@@ -47,8 +48,8 @@ class StreamFilter {
 
   // At the end of the stream. Both throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
-  std::string result() const;      // the short stream
-  size_t pages_in_result() const;  // those that are not zero
+  // The short stream. `offsets` gets the place of each page in it that is not zero.
+  std::string result(std::vector<size_t>* offsets = nullptr) const;
   // In kComplete: QEMU's word for the state in which it found the guest when it began to save the
   // devices, such as "running" or "paused". The oldest machine types leave those two out.
   std::string run_state() const;

@@ -36,10 +36,13 @@ TEST(StreamFilter, KeepsTheDevicesAndTheLastVersionOfEachSmallPage) {
   }
 }
 
-TEST(StreamFilter, CountsTheSmallPagesThatAreNotZero) {
+TEST(StreamFilter, SaysWhereTheSmallPagesAreThatAreNotZero) {
   StreamFilter filter(QemuStream::kMemoryBytes);
   filter.feed(QemuStream::typical());
-  EXPECT_EQ(filter.pages_in_result(), 1);
+  std::vector<size_t> offsets;
+  const std::string result = filter.result(&offsets);
+  ASSERT_EQ(offsets.size(), 1);
+  EXPECT_EQ(result.substr(offsets[0], kPageSize), std::string(kPageSize, 'e'));
 }
 
 TEST(StreamFilter, FindsTheStateInWhichQemuFoundTheGuest) {

@@ -1,0 +1,139 @@
+#include "libvirt/qemu/domain_memory.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+
+#include "base/error.h"
+#include "libvirt/qemu/stream.h"
+#include "page/digest.h"
+
+namespace gangway::libvirt {
+
+DomainMemory::DomainMemory(guest::ProcessMemory& large, const Path& file)
+    : large_(large), first_(large.pages()), annex_(File::open(file, O_RDWR | O_CREAT)) {}
+
+void DomainMemory::fill_annex() {
+  PageNumber next = first_;
+  const Buffer content(kPageSize), old(kPageSize);
+  const auto append = [&] {
+    read({&next, 1}, old.span());
+    if (!std::ranges::equal(old.span(), content.span())) write({&next, 1}, content.span());
+    ++next;
+  };
+  std::vector<guest::Block> blocks = guest::find_ram_blocks(large_.process());
+  std::erase_if(blocks,
+                [](const guest::Block& block) { return block.bytes > kMaxSmallBlockBytes; });
+  if (blocks.empty()) return;
+  const guest::ProcessMemory small(large_.process(), blocks);
+  for (PageNumber page = 0; page < small.pages() && next < pages(); ++page) {
+    small.read({&page, 1}, content.span());
+    if (page::tag_of(content.data()) != page::Tag{}) append();
+  }
+  std::ranges::fill(content.span(), 0);
+  while (next < first_ + annex_.size() / kPageSize) append();
+}
+
+Buffer DomainMemory::read_annex() const {
+  const Buffer annex(annex_.size());
+  return annex.slice(0, annex_.read_at(0, annex.span()));
+}
+
+size_t DomainMemory::refer_to_annex(proto::DomainState& state,
+                                    std::span<const size_t> offsets) const {
+  const Buffer annex = read_annex();
+  absl::flat_hash_map<std::string_view, uint32_t> numbers;
+  for (uint32_t i = 0; i < annex.size() / kPageSize; ++i)
+    numbers.emplace(as_text(page::page_at(annex.span(), i)), i);
+  const std::string_view stream = state.stream();
+  std::string rest;
+  size_t done = 0;
+  for (const size_t offset : offsets) {
+    const auto found = numbers.find(stream.substr(offset, kPageSize));
+    if (found == numbers.end()) continue;
+    rest += stream.substr(done, offset - done);
+    done = offset + kPageSize;
+    proto::DomainState::Reference& reference = *state.add_references();
+    reference.set_offset(rest.size());
+    reference.set_page(found->second);
+  }
+  state.set_stream(rest.append(stream.substr(done)));
+  return offsets.size() - state.references_size();
+}
+
+std::string DomainMemory::whole_stream(const proto::DomainState& state) const {
+  const Buffer annex = read_annex();
+  const std::string_view rest = state.stream();
+  std::string stream;
+  size_t done = 0;
+  for (const proto::DomainState::Reference& reference : state.references()) {
+    if (reference.offset() < done || reference.offset() > rest.size() ||
+        reference.page() >= annex.size() / kPageSize || stream.size() - done > kMaxSmallBlocksBytes)
+      throw Error(Error::kCorrupt, "the device state's references to its firmware are garbled");
+    stream += rest.substr(done, reference.offset() - done);
+    stream += as_text(page::page_at(annex.span(), reference.page()));
+    done = reference.offset();
+  }
+  return stream += rest.substr(done);
+}
+
+size_t DomainMemory::count_leading_large(std::span<const PageNumber> pages) const {
+  return std::ranges::find_if(pages, [&](PageNumber page) { return page >= first_; }) -
+         pages.begin();
+}
+
+void DomainMemory::read(std::span<const PageNumber> pages, MutableBytes into) const {
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const size_t count = count_leading_large(pages.subspan(i));
+    if (count > 0) large_.read(pages.subspan(i, count), into.subspan(i * kPageSize));
+    i += count;
+    if (i == pages.size()) return;
+    const MutableBytes to = page::page_at(into, i);
+    std::ranges::fill(to.subspan(annex_.read_at((pages[i] - first_) * kPageSize, to)), 0);
+  }
+}
+
+void DomainMemory::write(std::span<const PageNumber> pages, Bytes from) {
+  for (size_t i = 0; i < pages.size(); ++i) {
+    const size_t count = count_leading_large(pages.subspan(i));
+    if (count > 0) large_.write(pages.subspan(i, count), from.subspan(i * kPageSize));
+    i += count;
+    if (i == pages.size()) return;
+    GANGWAY_CHECK(pages[i] < this->pages());
+    annex_.write_at((pages[i] - first_) * kPageSize, from.subspan(i * kPageSize, kPageSize));
+    written_[pages[i] - first_] = true;
+  }
+}
+
+std::vector<guest::Residence> DomainMemory::residence(std::span<const PageNumber> pages) const {
+  std::vector<guest::Residence> found;
+  while (found.size() < pages.size()) {
+    const auto rest = pages.subspan(found.size());
+    if (const size_t count = count_leading_large(rest); count > 0) {
+      std::ranges::copy(large_.residence(rest.first(count)), std::back_inserter(found));
+    } else {
+      const bool is_used = rest[0] - first_ < annex_.size() / kPageSize;
+      found.push_back(is_used ? guest::Residence::kResident : guest::Residence::kHole);
+    }
+  }
+  return found;
+}
+
+bool DomainMemory::populate(guest::PageRange range) {
+  return range.begin >= first_ || large_.populate({range.begin, std::min(range.end, first_)});
+}
+
+std::optional<guest::Changes> DomainMemory::take_changes(guest::PageRange range,
+                                                         guest::Protect protect) {
+  std::optional<guest::Changes> changes =
+      range.begin < first_
+          ? large_.take_changes({range.begin, std::min(range.end, first_)}, protect)
+          : guest::Changes();
+  for (PageNumber page = std::max(range.begin, first_); changes && page < range.end; ++page) {
+    std::atomic<bool>& written = written_[page - first_];
+    if (protect == guest::Protect::kNothing ? written.load() : written.exchange(false))
+      changes->written.push_back({page, page + 1});
+  }
+  return changes;
+}
+
+}  // namespace gangway::libvirt

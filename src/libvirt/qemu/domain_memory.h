@@ -1,0 +1,54 @@
+#pragma once
+
+#include "guest/process/process_memory.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::libvirt {
+
+// All that a move carries of a domain as pages: QEMU's large RAM blocks, and then an annex.
+//
+// The annex has a copy of the pages of the small blocks: the BIOS, option ROMs and ACPI tables.
+// Only QEMU can load those, since it may have to resize their blocks. So the copies move as
+// ordinary pages, once for each rack and before the pause, and the device state refers to them.
+class DomainMemory final : public guest::Memory {
+ public:
+  static constexpr size_t kPagesInAnnex = 1024;  // SeaBIOS takes about 50, and a small OVMF 500
+
+  // `large` must outlive it. The annex is kept in `file`, on a tmpfs, since a later daemon may have
+  // to check a paused copy against its move's root.
+  DomainMemory(guest::ProcessMemory& large, const Path& file);
+
+  // At the source, as a move begins.
+  void fill_annex();
+  // Takes those pages out of a state's stream that the annex has. `offsets` says where the stream
+  // has pages, in order. Returns how many of them are left in it.
+  size_t refer_to_annex(proto::DomainState& state, std::span<const size_t> offsets) const;
+  // At the destination: the stream as it was before. It does not trust `state`.
+  std::string whole_stream(const proto::DomainState& state) const;
+
+  size_t pages() const override { return first_ + kPagesInAnnex; }
+  void read(std::span<const PageNumber> pages, MutableBytes into) const override;
+  void write(std::span<const PageNumber> pages, Bytes from) override;
+  std::vector<guest::Residence> residence(std::span<const PageNumber> pages) const override;
+  void look_at_mappings() const override { large_.look_at_mappings(); }
+  bool populate(guest::PageRange range) override;
+
+  guest::Doubt start_tracking() override { return large_.start_tracking(); }
+  void stop_tracking() override { large_.stop_tracking(); }
+  std::optional<guest::Changes> take_changes(guest::PageRange range,
+                                             guest::Protect protect) override;
+  bool restore_huge_pages() override { return large_.restore_huge_pages(); }
+  guest::Doubt inspect() const override { return large_.inspect(); }
+  bool may_bypass_tracking() const override { return large_.may_bypass_tracking(); }
+
+ private:
+  size_t count_leading_large(std::span<const PageNumber> pages) const;
+  Buffer read_annex() const;  // without the zeros at its end
+
+  guest::ProcessMemory& large_;
+  const PageNumber first_;  // of the annex
+  const File annex_;
+  std::array<std::atomic<bool>, kPagesInAnnex> written_{};  // for take_changes()
+};
+
+}  // namespace gangway::libvirt

@@ -17,7 +17,9 @@ namespace {
 using Samples = absl::flat_hash_set<uint32_t>;
 
 constexpr double kMaxOutdatedShare = 0.05;  // a quarter of the error that a plan may have
-constexpr Duration kMaxWork = 400ms;  // to hash, and again to time reads; a drain waits for 1 s
+// For one answer. A drain waits only a second for the first, which has the forecasts too.
+constexpr Duration kMaxHashing = 300ms;
+constexpr Duration kMaxTiming = 500ms;
 
 // The sample that stands for a page, unless the page's digest leaves it out.
 class Sampler {
@@ -115,7 +117,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   const Samples wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
   std::vector<std::pair<guest::LocalGuest*, proto::GuestSurvey>> described;
-  const Time deadline = now() + kMaxWork;
+  const Time deadline = now() + kMaxHashing;
   const auto look_at = [&](guest::LocalGuest& local_guest, const std::string& name) -> Task<> {
     const Semaphore::Permit permit = co_await local_guest.lock();
     if (!name.empty()) {
@@ -141,10 +143,12 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   }
   co_await guests.join();
   // A forecast may time a read, which the work above would slow down.
-  const Time hurry_from = now() + kMaxWork;
+  const Time hurry_from = std::min(now(), deadline) + kMaxTiming;
   for (auto& [local_guest, found] : described) {
-    co_await try_await(
-        forecast_pause(*local_guest, request.verify_full(), full_reads, hurry_from, found));
+    if (!request.continued()) {
+      co_await try_await(
+          forecast_pause(*local_guest, request.verify_full(), full_reads, hurry_from, found));
+    }
     *reply.add_guests() = std::move(found);
   }
   co_return reply;

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTimeout = 4s;
 // A host needs about 6 s to hash 160 GiB that are all new, and a dry run must end within 30 s.
 constexpr double kMaxHashingSeconds = 15;
+constexpr Duration kMinHashing = 500ms;  // any drain waits for two answers
 
 // A guest that should have this many samples, and has none, has not been hashed.
 constexpr double kSurelySampled = 16;
@@ -55,7 +56,8 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, d
     bits += 8.0 * kPageSize * guest.nonzero_pages() * guest.compressed_share();
   const double seconds = patience * bits / (sources.size() * drain.cap_bits_per_second());
   co_await finish_hashing(
-      drain, began + from_seconds(seconds > 0 ? std::min(seconds, kMaxHashingSeconds) : 0),
+      drain,
+      began + kMinHashing + from_seconds(seconds > 0 ? std::min(seconds, kMaxHashingSeconds) : 0),
       surveyed);
   auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
   for (size_t i = 0; i < contents.size(); ++i) {
@@ -105,7 +107,7 @@ Task<> Survey::finish_hashing(const proto::DrainRecord& drain, Time deadline,
 
 Task<> Survey::take_pauses(proto::DrainRecord drain, std::vector<std::string> guests) {
   constexpr uint32_t kNoSamples = 1U << 31;
-  co_await describe(drain, guests, kNoSamples, /*continued=*/true);
+  co_await describe(drain, guests, kNoSamples, /*continued=*/false);
 }
 
 Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord& drain,
@@ -133,6 +135,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   };
   co_await cluster_.racks.ask_each<proto::SurveyReply>("sampling the guests", requests, kTimeout,
                                                        note);
+  if (continued) co_return surveyed;  // such an answer has no forecasts
   for (const auto& guest : surveyed) (pauses_[guest.guest()] = guest).clear_samples();
   co_return surveyed;
 }

@@ -18,7 +18,7 @@ class Survey {
   // does not answer is left out. One at a time.
   //
   // Hosts first hash what their guests have changed. That may take `patience` times as long as
-  // those guests would need to cross, and never more than 15 s. Of the rest only the size is known.
+  // those guests would need to cross, and about 15 s at most. Of the rest only the size is known.
   Task<> take(proto::DrainRecord drain, std::vector<std::string> guests, double patience);
   bool awaits_hashing() const { return awaits_hashing_; }
 

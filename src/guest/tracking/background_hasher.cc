@@ -84,7 +84,8 @@ class BackgroundHasher {
   }
 
   // Reads a fixed sample of pages again. A page that has changed since the last turn may have been
-  // written many times, so a busy guest's changed pages get a second look soon after.
+  // written many times, so a busy guest's changed pages get a second look soon after. One that
+  // was zero counts only if it changes again, since a guest fills its memory only once.
   Task<> measure_dirty_rate() {
     const std::vector<page::Tag> tags = co_await tags_of(sample_);
     const Duration interval = now() - std::exchange(sampled_at_, now());
@@ -92,12 +93,14 @@ class BackgroundHasher {
     if (earlier.empty()) co_return;
     std::vector<PageNumber> changed;
     std::vector<page::Tag> changed_to;
+    size_t rewritten = 0;
     for (size_t i = 0; i < tags.size(); ++i) {
       if (tags[i] == earlier[i]) continue;
+      rewritten += earlier[i] != page::Tag{};
       changed.push_back(sample_[i]);
       changed_to.push_back(tags[i]);
     }
-    double rate = changed.size() / to_seconds(interval);
+    double rate = rewritten / to_seconds(interval);
     if (changed.size() >= kMinChangedWhenBusy &&
         !co_await guest_.wait_until_retired(now() + kSecondLook)) {
       const std::vector<page::Tag> later = co_await tags_of(changed);

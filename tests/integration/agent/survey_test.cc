@@ -20,8 +20,8 @@ class CountingGuest final : public guest::InertVmm {
   MutableBytes bytes() const override { return bytes_.span(); }
   guest::Doubt inspect() const override { return std::nullopt; }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
-    pages_read += pages.size();
     PlainMemory::read(pages, into);
+    pages_read += pages.size();
   }
 
   mutable std::atomic<size_t> pages_read = 0;
@@ -119,6 +119,17 @@ TEST(Survey, DescribesADomainUnderTheNameThatWasAsked) {
   const proto::SurveyReply reply = Surveyed(pages_from(1, 64)).ask(request);
   ASSERT_EQ(reply.guests_size(), 1);
   EXPECT_EQ(reply.guests(0).guest(), request.guests(0));
+}
+
+TEST(Survey, DoesNotTakeAGuestThatHasFilledItsMemoryForAWriter) {
+  const Surveyed guest(zero_pages(64));
+  guest.local->tracker().dirty_bytes_per_second = -1;
+  guest.local->note_running();
+  run_until([&] { return guest.process().pages_read > 64; });  // all, and then the rate's sample
+  guest.write(0, pages_from(1, 64));
+  run_until([&] { return guest.local->dirty_bytes_per_second() >= 0; });
+  EXPECT_EQ(guest.describe().dirty_bytes_per_second(), 0);
+  guest.local->retire();
 }
 
 TEST(Survey, DoesNotLendPagesThatAreGone) {

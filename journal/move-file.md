@@ -31,11 +31,15 @@ So it stays on a tmpfs, and a reboot means "may have run".
 **The destination's file before Prepare.** libvirt calls the hook in the same way for an incoming migration as for a start, so the hook would
 have needed an exception, and a second file to grant it. Until the domain is defined it is transient and cannot be resumed, so nothing needs a fence.
 The file is written between Prepare and the definition. The hook then refuses others' incoming migrations too.
+The simulator found the gap that this opens, in 5 of 900 seeds: a daemon that dies between the two may leave an empty QEMU. The next one ends it when it learns that it has lost the move.
 
 **A rebooted destination gives the domain back.** That was the first rule, on the guess that its firmware variables and TPM might not be on its disk.
 They are synced before the handover. And the rule loses data: while the store is down, the domain can run at the destination for hours,
 and get a snapshot there, or be migrated on. The source would boot the base image, or a second copy. So the destination keeps it.
 Only a destination that has neither a file nor the domain gives it back.
+
+**The source clears autostart,** as a second fence beside the hook. We built that first, and an old test showed its price: during the whole move
+`virsh autostart --disable` succeeded and did nothing, and the winner then switched autostart on again. Now the source leaves it alone, and a change aborts the move like any edit.
 
 **`after_move` outside the fence.** That needs a second file, or the hook is lost in a crash. We keep one file. The cost is that the domain cannot be
 started at the source, or moved back, until the hook has ended: 20 s at most by default.
@@ -51,4 +55,5 @@ explain that, the domain stays paused and an event says so. That costs one readi
 ## What it costs
 
 - A host that cannot sync a file beside libvirt's definitions cannot be drained.
-- Autostart is cleared for the length of a move, so `virsh autostart --disable` in that time changes nothing, and the winner restores autostart.
+- Only the hook keeps a source that reboots from starting the domain. Each move checks that the hook is in place.
+- The destination sets autostart after the commit. A `virsh autostart --disable` there, in the moment between the resume and that, changes nothing.

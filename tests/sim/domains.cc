@@ -171,8 +171,9 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     domain.wish = qemu.running ? Wish::kSuspended : Wish::kRunning;
     qemu.running ? static_cast<void>(qemu.running = false) : run_domain(qemu);
   } else if (action == 2) {
-    // A move has taken the autostart away, so nobody can switch it off.
-    const bool keeps_autostart = is_moving || record_of_domain(uuid);
+    // A destination has no autostart until it has settled, so nobody can switch it off there.
+    const bool keeps_autostart =
+        is_moving && libvirt.definitions[uuid].autostart != domain.definition.autostart;
     if (!keeps_autostart) domain.definition.autostart = !domain.managed && world().one_in(2);
     libvirt.define(
         uuid, {++domain.definition.version, keeps_autostart ? libvirt.definitions[uuid].autostart

@@ -55,8 +55,6 @@ Task<std::string> DomainMoves::fence_source(const proto::MoveOrder& order, const
     if (error->kind() == Error::kUnknown) throw Error(*error);
     co_return fmt::format("its host cannot keep libvirt from starting it: {}", error->what());
   }
-  if (file.saved().autostart())
-    co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(order.uuid(), false); });
   co_return co_await parts_.hooks.before_move(std::move(file));
 }
 
@@ -65,7 +63,7 @@ Task<> DomainMoves::check_unchanged(const Leaving& leaving) {
     return host.stamp_of(leaving.found.definition.libvirt());
   };
   const DomainHost::Stamp stamp = co_await parts_.libvirt.peek(look, Priority::kUrgent);
-  if (stamp.definition != leaving.found.stamp.definition || stamp.autostart)
+  if (stamp != leaving.found.stamp)
     throw Error(Error::kConflict, "its definition was changed during its move");
 }
 
@@ -191,6 +189,13 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
     const bool is_here = state.is_defined || state.motion != DomainHost::Motion::kShutOff;
     if (verdict == Verdict::kOpen ? state.is_held : is_here)
       co_return co_await fence(co_await file_from(record));
+  }
+  // An earlier daemon has died between Prepare and the file.
+  const auto instance = parts_.guests.domain(record.definition().libvirt().uuid());
+  if (verdict == Verdict::kLost && instance && instance->instance() == instance_made_by(move)) {
+    const Path directory = parts_.guests.directory_of(instance->instance());
+    co_await parts_.libvirt.run(
+        [&](DomainHost& host) { host.end_arrival(record.definition().libvirt(), directory); });
   }
   proto::ChangeGuest change = ledger::settled_request(guest, move);
   if (verdict == Verdict::kOpen) {

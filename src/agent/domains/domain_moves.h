@@ -3,7 +3,7 @@
 //   source                                         destination
 //   prepare_to_leave: describes the domain
 //   the move is opened
-//   fence_source: move file, no autostart          prepare_to_arrive: it has no such domain
+//   fence_source: move file                        prepare_to_arrive: it has no such domain
 //                                                  libvirt's Prepare
 //                                                  fence_destination: move file, definition
 //   check_unchanged, in the pause                  the handover

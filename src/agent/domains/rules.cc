@@ -26,7 +26,8 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kArriving && !facts.is_source) return kEndProcess;
   if (facts.process == kHeld) return facts.verdict == Verdict::kWon ? kResume : kEndProcess;
   if (facts.process == kHeldButRuns) return kResume;
-  if (facts.is_defined && facts.wants_autostart && !facts.autostart) return kRestoreAutostart;
+  if (!facts.is_source && facts.is_defined && facts.wants_autostart && !facts.autostart)
+    return kRestoreAutostart;
   const bool missed_autostart = facts.has_rebooted && facts.autostart && facts.process == kNone;
   return missed_autostart ? kReleaseAndStart : kRelease;
 }

@@ -36,8 +36,8 @@ enum class MoveStep {
   // These change libvirt.
   kResume,  // ends the hold. A domain that was suspended before stays so
   kEndProcess,
-  kRestoreAutostart,
-  kUndefine,  // and keep a copy
+  kRestoreAutostart,  // at the destination. The source has kept its own
+  kUndefine,          // and keep a copy
 
   // These change the ledger.
   kAbort,

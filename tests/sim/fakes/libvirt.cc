@@ -95,8 +95,13 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     require(!qemu_.arriving, "{} is resumed before its migration has ended", domain().name);
     require(!qemu_.is_outdated, "{} goes back to a copy that is older than its disk",
             domain().name);
-    require(domain().qemu == &qemu_ || domain().qemu->memory == qemu_.memory,
-            "promise 1: {} arrives with other memory", domain().name);
+    // An untraceable domain may have two guests, and this is a copy of either.
+    const auto is_original = [&](const Qemu& other) {
+      return (&other == domain().qemu || (domain().is_untraceable && &other != &qemu_)) &&
+             other.memory == qemu_.memory;
+    };
+    require(std::ranges::any_of(qemus(), is_original), "promise 1: {} arrives with other memory",
+            domain().name);
     if (*live().hold) run_unless_forbidden(qemu_);
     if (!*qemu_.hold && domain().qemu != &qemu_) note("a suspended domain moved");
     domain().qemu = &qemu_;

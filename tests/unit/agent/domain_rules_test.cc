@@ -106,8 +106,9 @@ TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
   expect_only_if({kReleaseAndStart}, [](const MoveFacts& in) {
     return has_won(in) && in.has_rebooted && in.autostart && in.process == kNone;
   });
-  expect_only_if({kRestoreAutostart},
-                 [](const MoveFacts& in) { return has_won(in) && in.wants_autostart; });
+  expect_only_if({kRestoreAutostart}, [](const MoveFacts& in) {
+    return has_won(in) && !in.is_source && in.wants_autostart;
+  });
 }
 
 TEST(NextStep, EndsNoProcessThatMayBeTheGuest) {
@@ -156,7 +157,7 @@ void expect_good_end(const MoveFacts& in) {
   if (has_won(in)) {
     EXPECT_TRUE(last == kRelease || last == kReleaseAndStart);
     EXPECT_TRUE(in.process != kHeld && in.process != kHeldButRuns);
-    EXPECT_TRUE(in.autostart || !in.wants_autostart || !in.is_defined);
+    EXPECT_TRUE(in.is_source || in.autostart || !in.wants_autostart || !in.is_defined);
     EXPECT_EQ(last == kReleaseAndStart, in.has_rebooted && in.autostart && in.process == kNone);
   } else if (in.verdict == Verdict::kLost && in.process == kNone) {
     EXPECT_TRUE(last == kDiscard || (last == kRelease && !in.is_defined));

@@ -37,6 +37,10 @@ Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconcile
   Reasons reasons;
   for (const std::string& guest : reconciler.unsettled()) reasons[guest] = Standstill::UNCONFIRMED;
   for (const std::string& guest : guests.unadopted()) reasons[guest] = Standstill::UNCONFIRMED;
+  if (domains != nullptr) {
+    for (const std::string& guest : domains->moves().stopped_guests())
+      reasons[guest] = Standstill::UNCONFIRMED;
+  }
   std::set<std::string> running;  // beside a copy that is yet to be ended, perhaps
   for (const auto& instance : guests.all()) {
     const auto why = why_still(*instance, domains);

@@ -17,10 +17,6 @@ def move_file(fleet, host, name):
     return fleet.lab.layout.host(host).libvirt / MOVES / fleet.domain(host, name).UUIDString()
 
 
-def hosts(lab):
-    return lab.gangway("status", "--json", status=None).stdout
-
-
 @pytest.mark.parametrize("lost", ["run_dir", "libvirtd", "processor time"])
 def test_a_domain_that_others_resumed_and_suspended_after_finish_stays_suspended(lab, lost):
     fleet = Fleet(lab)
@@ -56,13 +52,13 @@ def test_an_unreadable_move_file_fences_and_is_reported_until_it_is_removed(lab)
     file.write_bytes(file.read_bytes()[:-1])
     fleet.domain(SOURCE, "web").destroy()
     lab.command("undo", "kill")
-    wait_for(lambda: file.name in hosts(lab))
-    assert f"remove /etc/libvirt/gangway/moves/{file.name}" in fleet.log(SOURCE)
+    wait_for(lambda: "move file" in str(lab.vms()))
+    wait_for(lambda: f"remove /etc/libvirt/gangway/moves/{file.name}" in fleet.log(SOURCE))
     with pytest.raises(libvirt.libvirtError, match=FENCED):
         fleet.domain(SOURCE, "web").create()
 
     file.unlink()
-    wait_for(lambda: file.name not in hosts(lab))
+    wait_for(lambda: "move file" not in str(lab.vms()))
     fleet.domain(SOURCE, "web").create()
     assert lab.start_drain("r01").wait(300) == 0
     assert SOURCE not in fleet.copies("web")

@@ -43,7 +43,7 @@ def abort_without_a_daemon(fleet, name):
         fleet.lab.command("strike", "kill", SOURCE)
     wait_for(lambda: not fleet.lab.vms()[name]["destination"])
     fleet.lab.gangway("drains", "cancel")
-    wait_for(lambda: fleet.copies(name) == {SOURCE: Copy("running", True, False)})
+    wait_for(lambda: fleet.copies(name) == {SOURCE: Copy("running", True, True)})
 
 
 def accept_the_store(lab):

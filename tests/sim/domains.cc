@@ -21,6 +21,7 @@ constexpr Duration kMaxRecovery = 180s;
 
 bool busy = false;  // faults strike, and the administrator works
 int faults_in_force = 0;
+auto& healed_at = *new std::map<std::string, Time>;  // by machine: its last partition
 Time last_start;  // of a domain, by the administrator or by autostart
 
 Machine& any_host() {
@@ -70,6 +71,7 @@ void inflict(Machine& machine, uint64_t kind) {
   world().after(world().between(10ms, world().one_in(2) ? 1s : 15s), nullptr, [kind, &machine] {
     --faults_in_force;
     if (kind == 3) machine.side = 0;
+    if (kind == 3) healed_at[machine.name] = now();
     if (kind == 4) --libvirtd(machine).outages;
     if (kind == 2) {
       restore_power(machine);
@@ -203,7 +205,8 @@ void audit_safe(const std::string& rack, Time asked) {
   note("a rack was called safe");
   for (const Qemu& qemu : qemus()) {
     require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked ||
-                !is_calm(*qemu.machine) || domains().at(qemu.uuid).is_untraceable,
+                !is_calm(*qemu.machine) || healed_at[qemu.machine->name] >= asked ||
+                domains().at(qemu.uuid).is_untraceable,
             "promise 4: {} is called safe, but {} has {}", rack, qemu.machine->name, qemu.uuid);
   }
 }

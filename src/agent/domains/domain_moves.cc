@@ -135,6 +135,16 @@ std::set<std::string> DomainMoves::fenced_guests() const {
   return guests;
 }
 
+std::set<std::string> DomainMoves::stopped_guests() const {
+  using enum DomainHost::Motion;
+  std::set<std::string> guests;
+  for (const auto& [uuid, file] : parts_.files.all()) {
+    if (!parts_.guests.domain(uuid) && parts_.inventory.motion_of(uuid) != kRuns)
+      guests.insert(file.guest().name());
+  }
+  return guests;
+}
+
 Task<bool> DomainMoves::settle_files(std::string guest) {
   bool is_settled = true;
   for (const auto& [uuid, file] : std::map(parts_.files.all())) {

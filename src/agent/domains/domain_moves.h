@@ -39,6 +39,7 @@ class DomainMoves {
   Task<bool> settle(std::string guest);
   Task<bool> settle_files(std::string guest);  // only the moves of which it has a file
   std::set<std::string> fenced_guests() const;
+  std::set<std::string> stopped_guests() const;  // those with no instance, unless libvirt runs them
 
  private:
   Task<Inventory::Claim> claim_unfenced(std::string guest, std::string uuid);

@@ -18,6 +18,7 @@ class Domains {
   void watch(rack::Member& member);  // once the guests are adopted
   MoveFiles& files() { return parts_.files; }
   DomainMoves& moves() { return moves_; }
+  const DomainMoves& moves() const { return moves_; }
   const Inventory& inventory() const { return parts_.inventory; }
 
   Task<> examine(proto::ExaminedHost& answer);  // for `gangway doctor`

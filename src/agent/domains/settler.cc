@@ -35,12 +35,14 @@ Task<> Settler::gather_facts() {
   // These need nothing of libvirtd, which may be down.
   if (facts_.verdict == Verdict::kUnknown || facts_.verdict == Verdict::kOpen) co_return;
 
-  co_await parts_.guests.adopt_rest(domain_.uuid());
+  const auto unadopted = co_await try_await(parts_.guests.adopt_rest(domain_.uuid()));
   instance_ = parts_.guests.domain(domain_.uuid());
   if (instance_ && !instance_->vmm().is_alive() && instance_->vmm().is_held())
     co_await tidy_dead_copy();
   const DomainHost::State state = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.state_of(domain_, directory_); });
+  // A source needs its instance only while it holds it.
+  if (unadopted && (!facts_.is_source || state.is_held)) throw Error(*unadopted);
   using enum DomainHost::Motion;
   facts_.process = state.motion == kShutOff    ? Process::kNone
                    : state.motion == kArriving ? Process::kArriving
@@ -198,7 +200,8 @@ Task<> Settler::undefine() {
 Task<bool> Settler::is_edited() {
   const auto stamp =
       co_await parts_.libvirt.peek([&](DomainHost& host) { return host.stamp_of(domain_); });
-  co_return file_.has_stamp() && stamp.definition != file_.stamp();
+  co_return file_.has_stamp() &&
+      stamp != DomainHost::Stamp{file_.stamp(), file_.saved().autostart()};
 }
 
 void Settler::tell_undefined(const std::string& kept, bool is_edited) {
@@ -246,6 +249,13 @@ Task<> Settler::release(bool start) {
   }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)
     co_await parts_.libvirt.run([&](DomainHost& host) { host.tidy_disks(domain_); });
+  const bool is_down = facts_.process == Process::kNone && facts_.is_defined && !start;
+  if (!facts_.is_source && facts_.verdict == Verdict::kWonShutOff && is_down) {
+    parts_.notices.add(name_, "kept",
+                       fmt::format("it stopped in its move, and is shut off on {}; start it there "
+                                   "with `virsh start`",
+                                   file_.destination()));
+  }
   co_await parts_.files.remove(domain_.uuid());
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {

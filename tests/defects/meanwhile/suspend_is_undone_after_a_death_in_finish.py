@@ -2,9 +2,6 @@
 the way. An administrator resumes the domain there, and it is later suspended on purpose. The next
 daemon must leave it suspended. With `control`, the daemon is back before the suspend."""
 
-# Open: the daemon has not noted how long the processors had run at Finish, and libvirt gives the
-# pause after Finish the same reason as a user's.
-
 import struct
 import sys
 import threading

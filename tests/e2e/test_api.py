@@ -61,7 +61,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     )
     call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
     for route in [route for route in ROUTES if route.startswith("GET")]:
-        call(route, id=drain, name="web-0001")
+        call(route, id=drain, name="web-0001", status=404 if route.endswith("/definition") else 200)
+    call("POST /v1/vms/{name}/settle", {"host": "r02-h01"}, name="web-0001", status=404)
     call("GET /v1/drains/{id}/history", id="nope", status=404)
     call("POST /v1/cordons", {"places": ["r01"]}, status=400)
     call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
@@ -114,7 +115,7 @@ def test_only_administrators_change_anything_and_hosts_see_nothing(lab):
     drain = Api(lab, viewer).json("GET /v1/drains")["drains"][0]["id"]
     for pattern in ROUTES:
         route = pattern.format(id=drain, name="web-0001", rack="r01", host="r01-h01")
-        may_see = route.startswith("GET") and not route.endswith("/image")
+        may_see = route.startswith("GET") and not route.endswith(("/image", "/definition"))
         assert Api(lab, viewer).status(route) == (200 if may_see else 403), route
         for host in ("r01-h01", "control-1"):
             assert Api(lab, host, address).status(route) == 403, route

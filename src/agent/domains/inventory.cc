@@ -220,6 +220,7 @@ proto::Inventory Inventory::current() const {
     fence.set_uuid(uuid);
     fence.set_source(file.source());
     fence.set_destination(file.destination());
+    fence.set_runs(entries_.contains(uuid) && entries_.at(uuid).listed.motion == Motion::kRuns);
   }
   inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
   return inventory;

@@ -136,12 +136,10 @@ void check_no_rival(const ClusterView& cluster, const proto::MoveRecord& move,
   for (const std::string& host : cluster.inventory.hosts_with(uuid)) {
     const Listing& listing = cluster.inventory.listing(host);
     if (host == keeper) continue;
-    const bool runs = listing.has_process_of(uuid) &&
-                      !standstill_of(cluster.racks, move.domain().definition(), host);
-    if (!runs && std::ranges::count(listing.fences, uuid, &proto::Inventory::Fence::uuid) > 0)
-      continue;
+    const auto fence = std::ranges::find(listing.fences, uuid, &proto::Inventory::Fence::uuid);
+    if (fence != listing.fences.end() && !fence->runs()) continue;
     throw Error(Error::kConflict, "{0} {1} on {2}; settle it on {2}, or first remove it there",
-                move.guest(), runs ? "runs" : "can be started", host);
+                move.guest(), listing.has_process_of(uuid) ? "runs" : "can be started", host);
   }
 }
 

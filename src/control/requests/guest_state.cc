@@ -61,6 +61,21 @@ std::string what_restore_waits_for(const Records& records, const proto::GuestRec
   return text;
 }
 
+// Why the host has not seen the guest run for some seconds, if it says so.
+std::optional<Standstill::Why> standstill_of(const RackLinks& racks,
+                                             const proto::GuestDefinition& guest,
+                                             const std::string& host) {
+  const auto& standstills = racks.health(host).standstills;
+  if (standstills.empty()) return std::nullopt;
+  std::vector<std::string> names{guest.name()};
+  if (guest.has_libvirt()) names = {guest.libvirt().name(), ledger::unique_name(guest.libvirt())};
+  for (const std::string& name : names) {
+    const auto found = standstills.find(checksum_of_name(name));
+    if (found != standstills.end()) return found->second;
+  }
+  return std::nullopt;
+}
+
 // A host's list goes with its boot, so only a record can be of a guest that is lost.
 std::string loss_of(const ClusterView& cluster, const GuestRecord& guest) {
   return guest.boot_id().empty() ? "" : cluster.fencing.evidence(guest);
@@ -98,20 +113,6 @@ const GuestRecord& existing(const Records& records, const std::string& name) {
   if (const auto* guest = records.guest(name)) return *guest;
   records.ledger.guests.require_readable(name);
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
-}
-
-std::optional<Standstill::Why> standstill_of(const RackLinks& racks,
-                                             const proto::GuestDefinition& guest,
-                                             const std::string& host) {
-  const auto& standstills = racks.health(host).standstills;
-  if (standstills.empty()) return std::nullopt;
-  std::vector<std::string> names{guest.name()};
-  if (guest.has_libvirt()) names = {guest.libvirt().name(), ledger::unique_name(guest.libvirt())};
-  for (const std::string& name : names) {
-    const auto found = standstills.find(checksum_of_name(name));
-    if (found != standstills.end()) return found->second;
-  }
-  return std::nullopt;
 }
 
 api::Vm describe_guest(const ClusterView& cluster, const GuestRecord& guest) {

@@ -7,11 +7,6 @@ namespace gangway::control {
 // Throws Error::kNotFound if there is no such guest.
 const proto::GuestRecord& existing(const Records& records, const std::string& name);
 
-// Why the host has not seen the guest run for some seconds, if it says so.
-std::optional<proto::Standstill::Why> standstill_of(const RackLinks& racks,
-                                                    const proto::GuestDefinition& guest,
-                                                    const std::string& host);
-
 // What an administrator is told of a guest. Its record says only that it may run, so this also goes
 // by what its host last said of it, and by any proof that the host has lost it.
 api::Vm describe_guest(const ClusterView& cluster, const proto::GuestRecord& guest);

@@ -106,6 +106,7 @@ TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
                 ElementsAre(HasSubstr("vm settle")));
     EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kInvalid);
+    racks_->start_domain(kSource, "web", 1, kGuest);  // a paused copy
     for (int repeat = 0; repeat < 2; ++repeat)
       EXPECT_FALSE((co_await settle_on(kDestination)).active());
     EXPECT_THAT(racks_->libvirt(kDestination).fences, IsEmpty());
@@ -119,6 +120,7 @@ TEST_F(DomainsTest, ADomainIsNotSettledAwayFromAHostThatRunsItOrCouldStartIt) {
   test([&]() -> Task<> {
     co_await fence_both_ends();
     racks_->start_domain(kDestination, "web", 1, kGuest);
+    racks_->libvirt(kDestination).fences[0].set_runs(true);
     EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
     co_await fence_both_ends();
     racks_->libvirt(kDestination).fences.clear();

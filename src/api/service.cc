@@ -172,9 +172,13 @@ void Service::add_place_routes() {
 
 void Service::add_guest_routes() {
   // Lists the guests.
-  routes_.add<Empty, VmList>("GET /v1/vms", [this](auto, auto&) -> Task<VmList> {
-    co_await coordinator_.informed_reconciler();
-    co_return guests_.list_vms();
+  routes_.add<Empty, AllVms>("GET /v1/vms", [this](auto, auto&) -> Task<AllVms> {
+    const auto reconciler = co_await coordinator_.informed_reconciler();
+    AllVms all;
+    all.mutable_vms()->Swap(guests_.list_vms().mutable_vms());
+    for (const std::string& host : reconciler->cluster.inventory.silent_hosts())
+      all.add_silent_hosts(host);
+    co_return all;
   });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", pass_to(guests_, &GuestApi::create_vms));

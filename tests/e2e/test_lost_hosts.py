@@ -28,6 +28,8 @@ def test_a_rack_is_not_safe_while_a_paused_copy_may_live_there(lab):
         return "has ended its paused copies" in progress["waiting_for"]
 
     wait_for(waits_for_the_source)
+    listed = lab.gangway("vm", "list", "--json")
+    assert HOST in listed.stderr and [vm["name"] for vm in json.loads(listed.stdout)] == [GUEST]
     lab.gangway("drains", "cancel")
     assert drain.wait(120) == 3
     again = lab.start_drain("r01")  # it has no move of its own

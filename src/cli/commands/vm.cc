@@ -97,7 +97,7 @@ void create(Invocation& invocation, const Options& options) {
 }
 
 void list(Invocation& invocation, const Options&) {
-  const auto list = invocation.client().call<api::VmList>("GET /v1/vms");
+  const auto list = invocation.client().call<api::AllVms>("GET /v1/vms");
   Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
   for (const api::Vm& vm : list.vms()) {
     columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
@@ -135,7 +135,7 @@ void settle(Invocation& invocation, const Options& options) {
 
 void remove_guests(Invocation& invocation, const Options& options) {
   // The API lets an unknown name pass, so that the request can be repeated. Here it is a typo.
-  const auto known = invocation.client().call<api::VmList>("GET /v1/vms");
+  const auto known = invocation.client().call<api::AllVms>("GET /v1/vms");
   for (const std::string& name : options.names) {
     if (std::ranges::count(known.vms(), name, &api::Vm::name) > 0) continue;
     throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);

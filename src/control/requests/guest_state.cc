@@ -180,7 +180,6 @@ api::VmList describe_guests(const ClusterView& cluster) {
   }
   std::sort(list.mutable_vms()->pointer_begin(), list.mutable_vms()->pointer_end(),
             [](const api::Vm* a, const api::Vm* b) { return a->name() < b->name(); });
-  for (const std::string& host : cluster.inventory.silent_hosts()) list.add_silent_hosts(host);
   return list;
 }
 

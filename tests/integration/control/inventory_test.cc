@@ -67,7 +67,7 @@ TEST_F(DomainsTest, ANewCoordinatorTakesNoHostForEmptyThatHasGivenNoList) {
       return coordinator().reconciler()->progress(started.id()).waiting_for();
     };
     co_await eventually([&] { return awaited() == kSource + " to list its domains"; });
-    EXPECT_THAT(guest_api().list_vms().silent_hosts(), Contains(kSource));
+    EXPECT_THAT(cluster().inventory.silent_hosts(), Contains(kSource));
     racks_->libvirt(kSource).is_mute = false;
     co_await eventually([&] { return awaited().starts_with("web: every host with memory"); });
     racks_->libvirt(kDestination).is_mute = false;
@@ -80,7 +80,7 @@ TEST_F(DomainsTest, ARackIsSafeOnlyWhileItsHostsAnswerOrAreKnownToBeOff) {
     const api::Drain done = co_await drain("r3", "r2");
     co_await go_away(kSource);
     EXPECT_THAT((co_await finish(done)).not_safe_because(), HasSubstr("confirm-off " + kSource));
-    EXPECT_THAT(guest_api().list_vms().silent_hosts(), ElementsAre(kSource));
+    EXPECT_THAT(cluster().inventory.silent_hosts(), ElementsAre(kSource));
     co_await confirm_off(kSource);
     EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
 

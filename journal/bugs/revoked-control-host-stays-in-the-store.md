@@ -1,5 +1,5 @@
 # A revoked control host stays a member of the store
-Cause: store. State: open.
+Cause: store. State: fixed.
 
 **Found by.** An independent tester of the operator's tools.
 **How it showed.** A control host was revoked as the documents said. Its etcd went on receiving every record, the vaults' keys too, and its writes were committed.
@@ -14,6 +14,6 @@ To the majority and to recovery it was then a member that is down, and the scrip
 - **It does not bind a host that has been taken over.** The change goes through the log in which that host still votes and writes, and ends no open connection. The host can write its address back, or hide its certificate from the supervisors.
   The revoked member was cut off in only two of four runs. In the other two it was etcd's leader.
 
-**What might work.** Each member must refuse by itself, with no write to the store, to call one that has not shown a good certificate. etcd 3.4 has no option for that.
-It takes a relay for all traffic between members, or a filter on etcd's connections. Either would make every member depend on its supervisor in a new way, and neither was built.
-**The test.** `tests/defects/store/revoked_control_host_stays_in_the_store.py`. `revoked_member_that_is_behind_never_returns.py`, beside it, shows what stopped the store in the second try.
+**The fix.** [An explicit removal](../store-removal.md): the administrator changes `store.members`, and `gangwayd store remove` makes etcd follow. `gangway status` fails until then.
+Control daemons no longer use a connection to a member whose certificate is revoked.
+**The test.** `tests/e2e/test_store_removal.py` and `tests/integration/etcd/removal_test.cc`. `tests/defects/store/revoked_member_that_is_behind_never_returns.py` shows what stopped the store in the second try.

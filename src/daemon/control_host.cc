@@ -3,11 +3,28 @@
 #include "api/service.h"
 #include "control/own_uplink.h"
 #include "daemon/roles.h"
-#include "etcd/supervisor/supervisor.h"
+#include "etcd/supervisor/removal.h"
 #include "ledger/server/election.h"
 #include "ledger/server/service.h"
 
 namespace gangway::daemon {
+namespace {
+
+etcd::SupervisorSettings supervisor_settings(const Config& config, const ControlHostConfig& host) {
+  if (host.external_store) {
+    throw Error(Error::kInvalid, "store.external is set, so this host runs no member of the store");
+  }
+  const char* run_dir = std::getenv("RUNTIME_DIRECTORY");  // from systemd
+  return {.name = config.name,
+          .members = host.members,
+          .data_dir = config.data_dir,
+          .run_dir = run_dir != nullptr ? run_dir : "",
+          .tls = config.tls,
+          .boot_id = config.boot_id,
+          .failure_timeout = config.failure_timeout};
+}
+
+}  // namespace
 
 Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   net::Credentials credentials(config.tls);
@@ -40,18 +57,19 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
 
 Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon) {
-  if (host.external_store) {
-    throw Error(Error::kInvalid, "store.external is set, so this host runs no member of the store");
-  }
-  const char* run_dir = std::getenv("RUNTIME_DIRECTORY");  // from systemd
-  return etcd::supervise({.name = config.name,
-                          .members = host.members,
-                          .data_dir = config.data_dir,
-                          .run_dir = run_dir != nullptr ? run_dir : "",
-                          .tls = config.tls,
-                          .boot_id = config.boot_id,
-                          .failure_timeout = config.failure_timeout,
-                          .abandon = std::move(abandon)});
+  etcd::SupervisorSettings settings = supervisor_settings(config, host);
+  settings.abandon = std::move(abandon);
+  return etcd::supervise(std::move(settings));
+}
+
+Task<> remove_from_store(const Config& config, const ControlHostConfig& host, std::string name) {
+  static etcd::Removal removal(supervisor_settings(config, host));  // its calls outlive an Error
+  co_await removal.remove(name);
+  // Or its rack would go on keeping a reserve for it: see control::Records::settings.
+  co_await removal.etcd().transact({.writes = {{"/gangway/settings/" + name, std::nullopt}}}, 1min);
+  fmt::print("Removed {} from the store.\n", name);
+  std::fflush(stdout);
+  std::_Exit(0);
 }
 
 }  // namespace gangway::daemon

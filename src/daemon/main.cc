@@ -29,6 +29,7 @@ struct Options {
   bool store = false;
   bool leave = false;
   std::vector<std::string> abandon;
+  std::optional<std::string> remove;
 };
 
 void raise_descriptor_limit() {
@@ -50,6 +51,7 @@ Task<> exit_when_asked() {
 Task<> play_role(const Config& config, const Options& options) {
   if (const auto* host = std::get_if<ControlHostConfig>(&config.role)) {
     if (options.leave) throw Error(Error::kInvalid, "a control host has no domains to give up");
+    if (options.remove) return remove_from_store(config, *host, *options.remove);
     return options.store ? run_store(config, *host, options.abandon)
                          : run_control_host(config, *host);
   }
@@ -85,15 +87,19 @@ int main(int argc, char** argv) {
                                                 net::kProtocolVersion));
   app.add_option("--config", options.config, "The configuration")->required()->type_name("FILE");
   app.add_flag("--check", options.check, "Only check the configuration and the certificate");
+  CLI::App* store = app.add_subcommand("store", "Run this control host's member of the store");
+  store->callback([&] { options.store = true; });
   // --abandon brings back a store that waits for a lost member; that is not a gain that was
   // measured. It is off because a decision that only that member has is lost. Give it for one
   // start, once that member's disk cannot be brought back. See docs/store.md and
   // journal/bugs/dying-etcd-lets-an-old-disk-undo-a-write.md.
-  app.add_subcommand("store", "Run this control host's member of the store")
-      ->callback([&] { options.store = true; })
+  store
       ->add_option("--abandon", options.abandon,
                    "Continue without this lost member, and without any decision that only it has")
       ->type_name("MEMBER");
+  store->add_subcommand("remove", "Remove a member that store.members no longer names")
+      ->add_option("MEMBER", options.remove, "Its name")
+      ->required();
   app.add_subcommand("leave", "Check that no move is unsettled here, before Gangway is removed")
       ->callback([&] { options.leave = true; });
   app.footer("Stopping or restarting the daemon leaves its guests running.");

@@ -13,5 +13,7 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host);
 Task<> run_control_host(const Config& config, const ControlHostConfig& host);
 Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon);
+// Ends the process: see etcd::Removal.
+Task<> remove_from_store(const Config& config, const ControlHostConfig& host, std::string name);
 
 }  // namespace gangway::daemon

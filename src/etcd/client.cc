@@ -149,6 +149,7 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
     const uint64_t leader = number_in(status, "leader");
     health.id = number_in(part_of(status, "header"), "member_id");
     health.term = number_in(status, "raftTerm");
+    health.database_bytes = number_in(status, "dbSize");
     health.leader = leader != 0 && leader == health.id;
     health.learner = status.value("isLearner", false);
     health.voting = !health.learner && leader != 0;
@@ -162,6 +163,7 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
     health.healthy = health.last_error.empty();
   } catch (const std::exception& failure) {
     health.last_error = failure.what();
+    health.must_be_removed = member.is_revoked();
   }
 }
 
@@ -317,6 +319,9 @@ Task<std::vector<Client::MemberHealth>> Client::health() {
   TaskGroup asking;
   for (size_t i = 0; i < members_.size(); ++i) asking.start(ask_health(*members_[i], health[i]));
   co_await asking.join();
+  if (const uint64_t bytes =
+          std::ranges::max(health, {}, &MemberHealth::database_bytes).database_bytes)
+    database_bytes_ = bytes;
   co_return health;
 }
 
@@ -328,6 +333,11 @@ Task<std::vector<Client::MemberHealth>> Client::roll_call() {
     asking.start(prove_vote(*members_[i], health[i], voters));
   }
   co_await asking.join();
+
+  const auto is_configured = [&](const std::string& name) {
+    return std::ranges::count(members_, name, &Gateway::name) > 0;
+  };
+  const bool has_our_names = std::ranges::any_of(voters | std::views::values, is_configured);
 
   // A member that is down has told no id. It may have another name in an etcd of the user's own.
   size_t nameless = 0;
@@ -343,6 +353,7 @@ Task<std::vector<Client::MemberHealth>> Client::roll_call() {
   for (const auto& [id, name] : voters | std::views::drop(nameless)) {
     health.push_back({.name = name.empty() ? fmt::format("{:x}", id) : name,
                       .last_error = "etcd counts it as a voter, but store.members lacks it",
+                      .must_be_removed = has_our_names && !name.empty() && !is_configured(name),
                       .id = id});
   }
   co_return health;

@@ -94,8 +94,10 @@ class Client {
     bool voting = false;   // it answers, has a vote, and knows of a leader
     bool healthy = false;  // and has raised no alarm
     bool leader = false;
-    bool learner = false;    // it is rejoining
-    std::string last_error;  // why it is not healthy
+    bool learner = false;          // it is rejoining
+    std::string last_error;        // why it is not healthy
+    bool must_be_removed = false;  // it is revoked, or roll_call() finds its name not configured
+    uint64_t database_bytes = 0;
     uint64_t id = 0;
     uint64_t term = 0;
   };
@@ -105,6 +107,9 @@ class Client {
   // here it counts as voting only if it serves a linearizable read. Voters that etcd has and the
   // configuration lacks are listed too, as down. Takes at most three seconds, and does not throw.
   Task<std::vector<MemberHealth>> roll_call();
+
+  // The size of the largest member's database, with its history, when health() was last answered.
+  uint64_t database_bytes() const { return database_bytes_; }
 
   // Any other request of etcd's API, to whichever member answers. It may be sent more than once.
   Task<nlohmann::json> call(std::string path, std::string request, Duration timeout = kTimeout);
@@ -120,6 +125,7 @@ class Client {
   int entries_in_page_;  // of the next load
   MemberHealth leader_;  // as last found
   Time next_search_{};
+  uint64_t database_bytes_ = 0;
 };
 
 }  // namespace gangway::etcd

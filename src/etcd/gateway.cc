@@ -46,7 +46,11 @@ Error Gateway::failure(const std::exception& cause) const {
 Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
   auto link = std::make_unique<Link>(asio::ip::tcp::socket(loop()), credentials_);
   link->allow(deadline - now());
-  const net::Identity peer = co_await link->connect(address_);
+  const auto error = co_await try_await(link->connect(address_));
+  is_revoked_ = link->was_peer_revoked();
+  if (is_revoked_) throw Error(Error::kDenied, "its certificate is revoked");
+  if (error) throw Error(*error);
+  const net::Identity& peer = link->peer;
   if (peer.role != net::Identity::Role::kControl) {
     throw Error(Error::kDenied, "its certificate is that of {}, not a control host", peer.name);
   }
@@ -59,7 +63,10 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReply);
   try {
-    while (!idle_.empty() && has_hung_up(*idle_.back().link)) idle_.pop_back();
+    const auto is_dead = [&](Link& old) {
+      return has_hung_up(old) || credentials_.is_revoked(old.peer);
+    };
+    while (!idle_.empty() && is_dead(*idle_.back().link)) idle_.pop_back();
     std::unique_ptr<Link> link;
     if (idle_.empty()) {
       link = co_await connect(deadline);
@@ -107,12 +114,13 @@ Task<> Gateway::stream(std::string path, std::string request, Duration silence,
       size_t searched = text.size();
       link->allow(silence);
       co_await http::async_read_some(link->tls, link->buffer, parser, asio::use_awaitable);
+      if (credentials_.is_revoked(link->peer)) break;
       for (size_t end = 0; (end = text.find('\n', searched)) != std::string::npos; searched = 0) {
         line(Json::parse(std::string_view(text).substr(0, end)));
         text.erase(0, end + 1);
       }
     }
-    throw Error(Error::kUnknown, "it ended the stream");
+    throw Error(Error::kUnknown, "its stream has ended");
   } catch (const std::exception& cause) {
     const auto* ours = dynamic_cast<const Error*>(&cause);
     if (ours != nullptr && ours->kind() == Error::kNotFound) throw;

@@ -34,6 +34,9 @@ class Gateway {
 
   const std::string& name() const { return name_; }
   const std::string& address() const { return address_; }
+  bool is_revoked() const {
+    return is_revoked_;
+  }  // its certificate was, at the last attempt to connect
 
  private:
   using Link = net::HttpsStream;
@@ -45,6 +48,7 @@ class Gateway {
   net::Credentials& credentials_;
   const std::string name_;
   const std::string address_;
+  bool is_revoked_ = false;
   Semaphore links_{kMaxLinks};
   struct Idle {
     std::unique_ptr<Link> link;

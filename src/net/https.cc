@@ -31,7 +31,12 @@ Task<Identity> HttpsStream::connect(std::string address) {
   co_await tls.next_layer().async_connect(endpoint, asio::use_awaitable);
   tls.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
   co_await tls.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
-  co_return peer_identity(tls.native_handle());
+  peer = peer_identity(tls.native_handle());
+  co_return peer;
+}
+
+bool HttpsStream::was_peer_revoked() {
+  return SSL_get_verify_result(tls.native_handle()) == X509_V_ERR_CERT_REVOKED;
 }
 
 // In one piece, because asio::ssl makes a record and a system call of each buffer.

@@ -18,15 +18,17 @@ namespace http = boost::beast::http;
 struct HttpsStream {
   HttpsStream(asio::ip::tcp::socket socket, Credentials& credentials);
 
-  // These two are for a client. connect() returns who has answered.
+  // These three are for a client. connect() returns who has answered.
   Task<Identity> connect(std::string address);
   Task<> send(std::string_view route, std::string_view host, std::string_view json);
+  bool was_peer_revoked();  // whether that is why connect() has failed
 
   // Whatever is begun from now on fails once this has passed, and closes the stream.
   void allow(Duration time) { tls.next_layer().expires_after(time); }
 
   asio::ssl::stream<boost::beast::tcp_stream> tls;
   boost::beast::flat_buffer buffer;
+  Identity peer;  // whom connect() has returned
 };
 
 http::status status_for(Error::Kind kind);

@@ -98,6 +98,10 @@ void status(Invocation& invocation, const Options&) {
   for (const std::string& key : status.unreadable_records()) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }
+  for (const std::string& name : names_where(status.store(), &api::StoreMember::must_be_removed)) {
+    columns.add({"NOT REMOVED", name + " can still read and write the store; see docs/store.md"});
+    invocation.status = kError;
+  }
   for (const std::string& text : status.differing_settings()) columns.add({"SETTINGS", text});
   columns.add({"Coordinator", status.coordinator()});
   if (status.unconfirmed()) {

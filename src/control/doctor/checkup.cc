@@ -67,7 +67,12 @@ class Checkup {
     if (auto finding = net::check_certificate(cluster_.network.credentials()))
       add(*finding, status.coordinator());
     for (const api::StoreMember& member : status.store()) {
-      if (member.healthy()) continue;
+      if (member.must_be_removed()) {
+        add(problem("store", "it is revoked or not in store.members, but can still use the store",
+                    "See \"Removing a control host\" in store.md."),
+            member.name());
+      }
+      if (member.healthy() || member.must_be_removed()) continue;
       add(warning("store", "this member is down, and one more failure may stop the store",
                   "Start gangway-store there, or replace the member: see store.md."),
           member.name());

@@ -306,6 +306,7 @@ Task<api::Status> ClusterApi::status() {
     member.set_leader(health.leader);
     member.set_learner(health.learner);
     member.set_last_error(health.last_error);
+    member.set_must_be_removed(health.must_be_removed);
   }
   co_await term.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
   co_await reconciler->cluster.inventory.await_loaded();

@@ -77,7 +77,9 @@ Members Membership::configured(const Json& entries) const {
             : settings_.members.contains(name) &&
                   members.emplace(name, client_address_in(entry.at("peerURLs").at(0))).second;
     if (!is_known) {
-      throw Error(Error::kConflict, "the store has a member that store.members does not name: {}",
+      throw Error(Error::kConflict,
+                  "the store has a member that store.members does not name: {}; see `gangwayd "
+                  "store remove`",
                   entry.dump());
     }
   }
@@ -212,6 +214,12 @@ Task<Membership::Seat> Membership::replace(PeerStates answering) {
     } else if (!is_at(entry, settings_.members.at(settings_.name))) {
       check_has_moved(settings_.name, answering);
     }
+  }
+  if (!is_expected && others.size() == listed.size()) {
+    throw Error(Error::kConflict,
+                "the other control hosts do not have {} in store.members. If it was removed, stop "
+                "its daemons",
+                settings_.name);
   }
   check_others(configured(others), answering);
 

@@ -107,7 +107,8 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
                    size_t round, bool lacks_seats) {
   const size_t majority = majority_of(members);
-  if (halted.size() < majority) {
+  // Of an even number, half have a part in every majority, and so have every decision.
+  if (halted.size() + majority <= members) {
     throw Error(Error::kConflict,
                 "only {} of its {} members are here; start the others, on empty disks if need be",
                 halted.size(), members);
@@ -135,20 +136,19 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
                 "are left may lack decisions; see --abandon in docs/store.md",
                 fmt::join(lost, " and "));
   }
-  if (logs.size() < majority) {
-    // Of three, one was rejoining and one is abandoned. Only the third is left to vote.
-    if (members == 3) return {{logs.begin()->first, proto::StartMember::ALONE}};
+  // Half are abandoned; or one is, and one was rejoining. Those that are left can elect nobody.
+  const bool are_too_few = logs.size() < majority;
+  if (are_too_few && members >= 5) {
     throw Error(Error::kConflict,
                 "one of the members that are here was rejoining, and has no vote; start one more, "
                 "on an empty disk if need be");
   }
 
   // Only a majority could give new addresses their seats, and that majority has been given up.
+  const bool starts_alone = are_too_few || (lacks_seats && abandoned.size() >= majority);
   for (const auto& [name, log] : logs) {
-    if (lacks_seats && abandoned.size() >= majority && !abandoned.contains(name) && log == best &&
-        !halted.at(name).has_no_vote) {
+    if (starts_alone && !abandoned.contains(name) && log == best && !halted.at(name).has_no_vote)
       return {{name, proto::StartMember::ALONE}};
-    }
   }
 
   // A member without a log is started only if the others are too few, or have failed to elect a
@@ -163,7 +163,8 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
     if (log < best && (can_start(log) || is_needed)) laggards.push_back(name);
   }
   std::ranges::sort(laggards, std::greater(), [&](auto& name) { return logs.at(name); });
-  for (size_t i = 0; i < std::min(laggards.size(), majority - 1); ++i) {
+  const size_t voters = members - (halted.size() - logs.size());
+  for (size_t i = 0; i < std::min(laggards.size(), majority_of(voters) - 1); ++i) {
     const std::string& name = laggards[(round + i) % laggards.size()];
     plan[name] =
         can_start(logs.at(name)) ? proto::StartMember::FROM_LOG : proto::StartMember::EMPTY;

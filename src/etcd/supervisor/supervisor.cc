@@ -11,6 +11,7 @@
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/membership.h"
 #include "etcd/supervisor/quorum_recovery.h"
+#include "etcd/supervisor/removal.h"
 #include "etcd/supervisor/space.h"
 
 namespace gangway::etcd {
@@ -58,6 +59,8 @@ class Supervisor {
     router.on<proto::SummariseDatabase>(kControl, [this](const auto& question, net::Call&) {
       return membership_.summarise_own_member(question.revision());
     });
+    router.on<proto::DisconnectMember>(
+        kControl, [this](const auto& order, net::Call&) { return disconnect(order); });
     network_.listen();
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
@@ -277,6 +280,15 @@ class Supervisor {
     if (log.damaged)
       spdlog::error("this member's log or database is damaged, so its disk counts as lost");
     co_return halted;
+  }
+
+  // reconcile() starts etcd again.
+  Task<proto::Done> disconnect(proto::DisconnectMember order) {
+    co_await check_is_refused(credentials_, order);
+    spdlog::info("stopping etcd, to end the connections of {}", order.name());
+    member_.stop();
+    renew_state_id();
+    co_return proto::Done();
   }
 
   Task<proto::Done> start_member(proto::StartMember order) {

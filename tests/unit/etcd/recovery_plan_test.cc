@@ -77,6 +77,21 @@ TEST(Revival, AMemberThatIsRejoiningIsNeitherTheBestLogNorALostDisk) {
             (Plan{{"a", proto::StartMember::ALONE}}));
 }
 
+TEST(Revival, HalfOfAnEvenNumberStartFromTheirBestLogAlone) {
+  const Plan alone{{"b", proto::StartMember::ALONE}};
+  EXPECT_EQ(plan_recovery(2, {{"b", {2, 9}}}, {"a"}, 0), alone);
+  EXPECT_EQ(plan_recovery(4, {{"a", {2, 8}}, {"b", {2, 9}}}, {"c", "d"}, 0), alone);
+  EXPECT_THROW(plan_recovery(2, {{"b", {}}}, {"a"}, 0), Error);
+  EXPECT_THROW(plan_recovery(4, {{"a", {}}, {"b", {2, 9}}}, {"c", "d"}, 0), Error);
+  EXPECT_THROW(plan_recovery(3, {{"b", {2, 9}}}, {"a", "c"}, 0), Error);
+}
+
+TEST(Revival, OfFourOnlyOneLaggardStartsWhileOneIsRejoining) {
+  const Logs logs{{"a", {2, 9}}, {"b", {2, 8}}, {"c", {2, 7}}, {"d", {.has_no_vote = true}}};
+  const auto from_log = proto::StartMember::FROM_LOG;
+  EXPECT_EQ(plan_recovery(4, logs, {}, 0), (Plan{{"a", from_log}, {"b", from_log}}));
+}
+
 TEST(Revival, OnlyTheBestLogHasItsPromotionCommitted) {
   const Logs logs{{"a", {.term = 2, .index = 9, .has_open_promotion = true}},
                   {"b", {}},

@@ -1,0 +1,40 @@
+// Takes a control host out of the store for good. etcd checks the revocation list only as it
+// accepts a connection. So a revoked member keeps those that it has, and the others go on calling
+// it.
+//
+// `store.members` is the only list of who counts, for recovery too. So that list changes first, and
+// etcd's follows. See docs/store.md.
+#pragma once
+
+#include "etcd/supervisor/supervisor.h"
+#include "net/network.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+
+// It lives as long as the loop runs. Loop only.
+class Removal {
+ public:
+  explicit Removal(SupervisorSettings settings);
+
+  // Has each supervisor restart its etcd, which ends that host's connections, and then removes its
+  // member. Every supervisor must run with `settings.members`, which must lack it. A member that
+  // has never started has no name, and goes by its id in hex. After an Error, it may be repeated.
+  Task<> remove(std::string name);
+  Client& etcd() { return etcd_; }
+
+ private:
+  Task<> check_same_members();
+  Task<nlohmann::json> entry_of(std::string name);
+  Task<> disconnect(std::string from, proto::DisconnectMember order);
+
+  const SupervisorSettings settings_;
+  net::Credentials credentials_;
+  net::Network network_;
+  Client etcd_;
+};
+
+// Throws Error::kConflict if that member answers with a certificate that this host still accepts.
+Task<> check_is_refused(net::Credentials& credentials, proto::DisconnectMember member);
+
+}  // namespace gangway::etcd

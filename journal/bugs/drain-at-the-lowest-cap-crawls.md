@@ -1,5 +1,5 @@
 # A drain at a full rack's lowest cap uses a sixth of it
-Cause: cap. State: partly fixed.
+Cause: cap. State: fixed.
 
 **Found by.** The independent reviews of `3253054`.
 **How it showed.** 96 guests of 128 KiB were drained into a rack of 32 hosts at 4 Mbps. After 330 s, 70 had moved.
@@ -12,6 +12,7 @@ And the calls for which it is kept took grants from the rest, or were charged to
 
 **Its cost.** When a leader is lost, a third of each share may be in use already, for up to a second.
 
-**What is left.** Pages still get only what the reserve leaves, a sixth of that cap. The shares cannot be lent to them, since a host must be able to use its own at any moment, without asking.
+**What that left.** Pages still got only what the reserve leaves, a sixth of that cap. The shares cannot be lent to them, since a host must be able to use its own at any moment, without asking.
+So [a cap under twice the reserve is now refused](../lowest-cap.md).
 
-**The test.** `LedgerPacerTest.SmallCallTakesNoRoomBesideTheReserve`, and `tests/defects/cap/thin_cap_is_passed_in_a_full_rack.py`, which runs only with `GANGWAY_SLOW_SCRIPTS=1`. `drain_at_the_lowest_cap_crawls.py`, beside it, shows what is left.
+**The test.** `LedgerPacerTest.SmallCallTakesNoRoomBesideTheReserve`, `test_pages_get_half_of_a_full_racks_lowest_cap` in `tests/e2e/test_cap.py`, and `tests/defects/cap/thin_cap_is_passed_in_a_full_rack.py`.

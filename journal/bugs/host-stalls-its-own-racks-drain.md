@@ -8,6 +8,21 @@ Cause: hostile. State: partly fixed.
 The first version let one ask stop the leader's own moves for good: an ask for the leader's own rack was passed on to that leader again and again, and used up its share.
 `test_nonsense_crashes_no_daemon_and_harms_no_guest` found that. Such an ask is now refused (`UplinkTest.AskForItsOwnRackIsNotPassedOn`).
 **The cost.** A host with that much on its way to hosts that hang sends to no other until those connections are closed. Under 8 Mbps the share stays that of 8 Mbps, and so protects less.
-**What is left.** A hostile host has other ways. It can report bytes as sent without a grant, hold the grants for its calls to the ledger, call all its asks urgent, or make itself the leader.
-A leader that doubted its hosts' reports would break the cap when they are true, and no rule in the leader binds a hostile leader. That needs a meter and a judge outside the rack, which was not built. Revoke the host's certificate.
-**The test.** `UplinkTest.HostOfTheRackHoldsOnlyItsShareOnAllItsConnections`, and `tests/defects/hostile/host_stalls_its_own_racks_drain.py`. For what is left, `tests/defects/hostile/host_lies_to_its_own_racks_leader.py`.
+**The second fix** closes three more ways of a host that is not the leader.
+
+- It reported bytes as sent without a grant. A leader that doubted such reports would break the cap when they are true. So the leader first stops granting to a host that reports a fifth of the cap.
+  An honest host can then report only its held bytes twice more, which makes three fifths. No more is believed. A paused guest's asks do not wait for that.
+- It kept the grants for its calls to the ledger. Those now have a share of their own.
+- It called all its asks urgent, so that a neighbour got one grant in 400 ms. Once an ask has waited 100 ms, every other host is held to seven eighths of the uplink for 2 s.
+  Equal shares for all hosts were not built: they would undo the priorities that let a heavy writer converge, and a paused guest go first.
+
+**What is left.**
+
+- Any host can make itself the leader, and then grant nothing. The ledger could demand an unanswered takeover notice first, or ration a host's elections. That would slow honest failovers,
+  and would not bind a host that was elected fairly. Its neighbours cannot tell it from a leader whose uplink is full. That needs a meter and a judge outside the rack, which was not built.
+  Revoking the host ends the stall: the script shows that with `control`.
+- A member can still slow its rack: false reports take up to three fifths of the uplink, and false renewals half. Under about 6 Mbps the reports can take all, since the shares are those of 8 Mbps.
+- By reading: asks that name racks which do not exist make the leader look each one up, and that is charged to the uplink and to no host.
+
+**The test.** The `UplinkTest`s whose names begin with `Host`, `test_bytes_that_a_host_only_claims_to_have_sent_do_not_stall_its_racks_drain`, and `tests/defects/hostile/host_stalls_its_own_racks_drain.py`.
+For the leader, `tests/defects/hostile/host_keeps_making_itself_the_leader.py`, which is expected to fail.

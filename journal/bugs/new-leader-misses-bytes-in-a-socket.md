@@ -1,5 +1,5 @@
 # A new leader grants a full second beside bytes that still wait in a socket
-Cause: cap. State: partly fixed.
+Cause: cap. State: fixed.
 
 **Found by.** The simulator, run by a developer.
 **How it showed.** By reading; it was a limit of `docs/cap.md`.
@@ -11,9 +11,12 @@ A sender that is cut off can tell nobody. So a leader never has more than half o
 
 **Its cost.** After each change of leader, the rack's uplink runs at half its cap for 3.25 s, with the default `failure_timeout`. Stuck connections stop an uplink when they hold half of a second's budget, where it took all of it.
 
-**What is left.** A connection outlives that time if its peer is still heard, on another lane or by its kernel's acknowledgements. If its sender also cannot reach the new leader all that while, its bytes can pass the cap. The coordinator aborts such a sender's moves within a second, which closes their connections. So the receivers must be cut off from the store too. The lab then counted 1.09 times the cap.
+**What that left.** A connection outlives that time if its peer is still heard, on another lane or by its kernel's acknowledgements. If its sender also cannot reach the new leader all that while, its bytes can pass the cap. The coordinator aborts such a sender's moves within a second, which closes their connections. So the receivers must be cut off from the store too. The lab then counted 1.09 times the cap.
 
 **What was tried.** A sender closed a connection whose granted bytes still waited after it had had no leader for a second. In one run the lab then counted 0.96 times the cap.
 It was not kept. By reading, it would also abort moves on a crowded link while a slow leader resigns, which is no failure, and their pages would cross twice. And it misses a sender that still follows the old leader, and a change of the receiving rack's leader.
 
-**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`, `UplinkTest.NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders`; for what is left, `tests/defects/cap/stuck_bytes_pass_a_new_leaders_cap.py`
+**The second fix.** [Grants expire](../grant-leases.md) unless both racks' present leaders renew them. Half the cap now lasts 5 s. A daemon that is frozen cannot act on that, which `docs/cap.md` has as a limit.
+
+**The test.** `UplinkTest.OverdueBytesThatAnEarlierLeaderGrantedAreChargedInBothRacks`, `UplinkTest.NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders`,
+`Connections.KeepStuckBytesOnlyWhileTheirGrantsAreRenewed`, and `test_bytes_that_are_stuck_in_a_socket_do_not_pass_a_new_leaders_cap` in `tests/e2e/test_cap.py`

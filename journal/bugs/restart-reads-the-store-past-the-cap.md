@@ -1,5 +1,5 @@
 # A control host that restarts reads the whole store past its rack's cap
-Cause: cap. State: partly fixed.
+Cause: cap. State: fixed.
 
 **Found by.** An independent tester of the fixes to the store and the commands.
 
@@ -11,6 +11,7 @@ Cause: cap. State: partly fixed.
 
 **Its cost.** Supervisors have one more message.
 
-**What is left.** A control daemon loads the records from any member at full speed. Loading from its own member brought the fullest second down to 0.06 times the cap, but was undone, since it [could leave the daemon with wrong records](damaged-member-leaves-stale-records.md). That is [the same choice](store-catches-up-past-the-cap.md) as for a member that catches up: the store comes before the cap.
+**What that left.** A control daemon loads the records from any member at full speed. Loading from its own member brought the fullest second down to 0.06 times the cap, but was undone, since it [could leave the daemon with wrong records](damaged-member-leaves-stale-records.md).
+The load takes up to 0.65 times the database's size, so it fits in [the room that the rack now keeps](../lowest-cap.md) for a member that catches up.
 
-**The test.** `tests/defects/cap/restart_reads_the_store_past_the_cap.py` and `daemon_without_its_member_passes_the_cap.py`: the load took 1.6 times a cap of 9 Mbps with 1,600 guests, and 0.8 times with 800.
+**The test.** `test_a_control_host_catches_up_within_its_racks_reserve` in `tests/e2e/test_cap.py`

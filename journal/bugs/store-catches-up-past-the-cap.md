@@ -1,5 +1,5 @@
 # A member of the store that catches up passes its rack's cap
-Cause: cap. State: open.
+Cause: cap. State: fixed.
 
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `d6062bd` first describes it.
 **How it showed.** A control host stands in a rack with the lowest cap that is accepted, and is cut off during a drain of other racks. When it is back, it takes more than that cap in one second.
@@ -11,8 +11,6 @@ Cause: cap. State: open.
 **What was tried next.** The same, but only while a majority worked without that member. The fullest second fell from 5.2 times the cap to 0.6, and a second failure stalled a write for 1.7 s.
 But [the member never caught up](paced-member-never-catches-up.md), which is worse, so that was undone.
 
-**What is left.** All of it. The control host charges those bytes, so the rack's leader stops granting, but that cannot hold what is above the cap by itself. The same goes for a control daemon that
-[loads the records](restart-reads-the-store-past-the-cap.md) while its own member is down. A fix must make etcd's leader send less, and not only more slowly. While the majority needs that member, no fix can keep both:
-every write, and so every paused guest, waits until those bytes have crossed. A control host that has an uplink of its own avoids it.
+**The fix.** The rack of a control host keeps room for that in every second, by the store's size, and [a cap that cannot hold it is refused](../lowest-cap.md). The margin is measured, and no proof.
 
-**The test.** `tests/defects/cap/store_catches_up_past_the_cap.py`, which is expected to fail.
+**The test.** `test_a_control_host_catches_up_within_its_racks_reserve` in `tests/e2e/test_cap.py`

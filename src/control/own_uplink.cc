@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMeasureEvery = 25ms;
 constexpr Duration kFollowEvery = 250ms;
+constexpr Duration kAskSizeEvery = 1s;
 constexpr Duration kGrantLasts = 200ms;
 constexpr Duration kMaxGrantWait = 1s;
 constexpr double kRateWithoutLeader = Reserves::kLeastForControlHost / 2.0;
@@ -44,6 +45,9 @@ void OwnUplink::leave_uncharged(net::Connection& connection) {
 Task<> OwnUplink::run() {
   spawn("following this control host's rack", [this]() -> Task<> {
     for (;; co_await sleep(kFollowEvery)) co_await try_await(follow_rack());
+  });
+  spawn("following the store's size", [this]() -> Task<> {  // for Reserves
+    for (;; co_await sleep(kAskSizeEvery)) co_await records_.ledger.etcd.health();
   });
   bool has_begun = false;  // the first look finds all that has ever crossed
   for (int failures = 0;; co_await sleep(rack_.empty() ? kFollowEvery : kMeasureEvery)) {

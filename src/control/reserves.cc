@@ -1,5 +1,7 @@
 #include "control/reserves.h"
 
+#include <bit>
+
 #include "control/settings.h"
 #include "ledger/rules/reserve.h"
 
@@ -12,6 +14,19 @@ constexpr double kControlHostLag = 0.05;
 // leader.
 constexpr double kStoreBytesOfMove = 100e3;  // measured: 48 kB, with three members
 constexpr uint64_t kMegabit = 1'000'000;
+
+uint64_t round_up(uint64_t value, uint64_t step) { return (value + step - 1) / step * step; }
+
+// What a control host that has been away may take within a second. Its member and its daemon each
+// get the database, or else replay its changes. Those are larger, but etcd keeps only 25,000. See
+// journal/lowest-cap.md for the measurements.
+uint64_t catch_up_bytes(uint64_t database) {
+  constexpr uint64_t kChangesPerStoredByte = 4;  // beyond those two copies; measured: up to 3.2
+  constexpr uint64_t kMostForChanges = 16 * kMiB;
+  // In steps, so that the cap which a refusal names is mostly still enough a little later.
+  database = round_up(database, std::max<uint64_t>(64 * kKiB, std::bit_floor(database) / 4));
+  return 2 * database + std::min(kChangesPerStoredByte * database, kMostForChanges);
+}
 
 }  // namespace
 
@@ -30,24 +45,35 @@ std::string rack_of_control_host(const Records& records, const std::string& name
   return "";
 }
 
-Reserves::Reserves(const Records& records) : records_(records) {
+// At most a minority is behind, and all of those may be served by one member.
+Reserves::Reserves(const Records& records)
+    : records_(records),
+      catch_up_bytes_(records.settings.all().size() / 2 *
+                      catch_up_bytes(records.ledger.etcd.database_bytes())) {
   for (const auto& [name, stored] : records.settings.all())
     ++control_hosts_[rack_of_control_host(records, name)];
 }
 
-uint64_t Reserves::of(const std::string& rack, uint64_t cap) const {
+uint64_t Reserves::needed(const std::string& rack, uint64_t cap) const {
+  const uint64_t for_hosts = ledger::reserve_for(records_.hosts_in(rack).size());
   const uint64_t control_hosts = value_at(control_hosts_, rack);
+  if (control_hosts == 0) return for_hosts;
   // However many they are, they cannot put more than the cap on the uplink while a charge lags.
-  const uint64_t lag = control_hosts == 0 ? 0 : kControlHostLag * cap / 8;
-  return ledger::reserve_for(records_.hosts_in(rack).size()) +
-         std::max(control_hosts * kLeastForControlHost, lag);
+  return for_hosts + std::max<uint64_t>(control_hosts * kLeastForControlHost + catch_up_bytes_,
+                                        kControlHostLag * cap / 8);
 }
 
-// The control hosts' traffic is charged too, so there must be as much again to charge it to.
+// A store may outgrow the cap of a drain that is under way, and that drain must still end. The
+// control hosts' traffic is charged, so there must be something to charge it to.
+uint64_t Reserves::of(const std::string& rack, uint64_t cap) const {
+  const uint64_t charged = value_at(control_hosts_, rack) * kLeastForControlHost;
+  const uint64_t left = std::min(ledger::kLeastGranted + charged, cap / 8 / 2);
+  return charged == 0 ? needed(rack, cap) : std::min(needed(rack, cap), cap / 8 - left);
+}
+
+// Half of any cap that is accepted can be granted.
 uint64_t Reserves::lowest_cap(const std::string& rack) const {
-  const uint64_t bytes =
-      of(rack, 0) + ledger::kLeastGranted + value_at(control_hosts_, rack) * kLeastForControlHost;
-  return std::max(kMinCap, (8 * bytes + kMegabit - 1) / kMegabit * kMegabit);
+  return std::max(kMinCap, round_up(2 * (8 * needed(rack, 0)), kMegabit));
 }
 
 void Reserves::check(const std::string& rack, uint64_t cap) const {

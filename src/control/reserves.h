@@ -23,7 +23,10 @@ class Reserves {
   double moves_a_second(const std::string& rack, uint64_t cap) const;
 
  private:
+  uint64_t needed(const std::string& rack, uint64_t cap) const;
+
   const Records& records_;
+  uint64_t catch_up_bytes_;                        // what the store may put on one uplink at once
   std::map<std::string, uint64_t> control_hosts_;  // how many, by rack
 };
 

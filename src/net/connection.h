@@ -119,6 +119,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void note_load(size_t bytes);
   void note_traffic(size_t bytes);
   Task<> monitor_peer();
+  Task<> close_when_a_grant_expires();
   std::vector<std::shared_ptr<Connection>> with_lanes();  // the first connection and its lanes
   void run_until_closed(Task<> task);
 

@@ -10,6 +10,8 @@ constexpr size_t kMaxChunkBytes = kMiB;
 constexpr size_t kMaxGrantsInFlight = 12;
 constexpr size_t kMaxBytesInGrant = 1000 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
+constexpr Duration kRenewAfter = 500ms;
+constexpr Duration kRenewAgain = 100ms;  // after a failure
 
 // Converts between bytes of messages and bytes on the wire. It rounds so that the cap is never
 // exceeded.
@@ -63,13 +65,14 @@ Task<> MessageWriter::write_granted() {
   // A grant counts against the cap until it has been delivered, so it should not wait for TCP.
   const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, kMaxBytesInGrant)));
   grants_.note_granted(granted);
+  grants_changed_.notify();
   for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && !closed_;) {
     const size_t size = std::min(left, kMaxChunkBytes - sizeof(uint32_t));
     co_await stream_.send(take_chunk(size));
     left -= size;
   }
   expecting_.notify();  // or a dead peer would hold its grants until TCP gives up
-  grants_.note_sent(granted, stream_.bytes_encrypted());
+  grants_.note_sent(stream_.bytes_encrypted());
   grants_.report(stream_.tcp_info(), *pacer_);
   grants_changed_.notify();
 }
@@ -111,6 +114,27 @@ Task<> MessageWriter::follow_delivery() {
     } else {
       co_await sleep(kDeliveryCheck);
       if (!closed_ && grants_.report(stream_.tcp_info(), *pacer_)) grants_changed_.notify();
+    }
+  }
+}
+
+Task<> MessageWriter::renew_grants(Duration lifetime) {
+  for (Time renewed{};;) {
+    co_await grants_changed_.until([&] { return closed_ || grants_.undelivered_bytes() > 0; });
+    if (closed_) co_return;
+    const Time valid_from = std::max(renewed, grants_.oldest());
+    const Time asked = now();
+    if (asked < valid_from + kRenewAfter) {
+      co_await sleep(valid_from + kRenewAfter - asked);
+    } else if (asked >= valid_from + lifetime) {
+      // If this daemon has been stopped, the kernel may have delivered them meanwhile.
+      if (!grants_.report(stream_.tcp_info(), *pacer_)) co_return;
+      grants_changed_.notify();
+    } else if (co_await try_await(pacer_->renew(grants_.undelivered_bytes(), grants_.oldest(),
+                                                valid_from + lifetime))) {
+      co_await sleep(std::min(kRenewAgain, valid_from + lifetime - now()));
+    } else {
+      renewed = asked;
     }
   }
 }

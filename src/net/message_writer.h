@@ -21,6 +21,7 @@ class MessageWriter {
   // Both run until it is closed. The second is needed once it is paced.
   Task<> run();
   Task<> follow_delivery();
+  Task<> renew_grants(Duration lifetime);  // the same, but it also returns when a grant has expired
 
   const std::shared_ptr<Pacer>& pacer() const { return pacer_; }
   const GrantsInFlight& grants() const { return grants_; }

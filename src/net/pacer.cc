@@ -8,9 +8,21 @@ constexpr Duration kOverdueAgain = 900ms;
 
 }  // namespace
 
-void GrantsInFlight::note_sent(size_t granted, uint64_t end_in_stream) {
+void GrantsInFlight::note_granted(size_t bytes) {
+  wire_bytes_ += bytes;
+  unsent_ = {.bytes = bytes, .granted_at = now()};
+}
+
+void GrantsInFlight::note_sent(uint64_t end_in_stream) {
   if (grants_.empty()) overdue_at_ = now() + kOverdue;
-  grants_.push_back({granted, end_in_stream});
+  unsent_.end_in_stream = end_in_stream;
+  grants_.push_back(std::exchange(unsent_, {}));
+}
+
+size_t GrantsInFlight::undelivered_bytes() const {
+  size_t bytes = unsent_.bytes;
+  for (const Grant& grant : grants_) bytes += grant.bytes;
+  return bytes;
 }
 
 bool GrantsInFlight::report(const TcpInfo& kernel, Pacer& pacer) {

@@ -7,6 +7,10 @@
 
 namespace gangway::net {
 
+// A grant is a lease. A connection is closed, and so discards its unsent bytes, if their grant has
+// not been renewed for this long. It allows for a leader to be found silent, and to be replaced.
+constexpr Duration grant_lifetime(Duration failure_timeout) { return failure_timeout + 2s; }
+
 // Limits a connection's sending to what the uplinks on its path allow.
 class Pacer {
  public:
@@ -17,6 +21,9 @@ class Pacer {
   // Reports that the peer has acknowledged `bytes` more of the acquired bytes. `extra` bytes were
   // sent without permission, as retransmissions. `returned` bytes came from the peer.
   virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
+  // Has the grants of so many undelivered bytes renewed, the oldest of which was acquired at
+  // `granted_at`. Throws Error if that has not been done by the deadline.
+  virtual Task<> renew(size_t /*bytes*/, Time /*granted_at*/, Time /*deadline*/) { co_return; }
   // Nothing more will be sent. Ends any acquire().
   virtual void close() = 0;
   // The share of the cap that nobody was using at the last acquire().
@@ -26,21 +33,25 @@ class Pacer {
 // Follows a pacer's grants through one TCP stream, until the peer has acknowledged their bytes.
 class GrantsInFlight {
  public:
-  void note_granted(size_t bytes) { wire_bytes_ += bytes; }
-  void note_sent(size_t granted, uint64_t end_in_stream);
+  void note_granted(size_t bytes);
+  void note_sent(uint64_t end_in_stream);  // the kernel has the last grant's bytes
   // Tells the pacer what the kernel has delivered or sent again. Returns whether there was any.
   bool report(const TcpInfo& kernel, Pacer& pacer);
 
-  size_t count() const { return grants_.size(); }
+  size_t count() const { return grants_.size(); }  // of those that the kernel has
+  size_t undelivered_bytes() const;
+  Time oldest() const { return (grants_.empty() ? unsent_ : grants_.front()).granted_at; }
   uint64_t wire_bytes() const { return wire_bytes_; }  // all that has been granted or charged
 
  private:
   struct Grant {
-    size_t bytes;
-    uint64_t end_in_stream;
+    size_t bytes = 0;
+    Time granted_at{};
+    uint64_t end_in_stream = 0;
   };
 
   std::deque<Grant> grants_;
+  Grant unsent_;
   uint64_t acknowledged_ = 0;
   Time overdue_at_{};  // unless more is acknowledged by then
   uint64_t wire_bytes_ = 0;

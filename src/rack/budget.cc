@@ -43,15 +43,23 @@ Duration head_start(proto::AskGrant::Urgency urgency) {
 void Budget::set_cap(uint64_t bits_per_second, uint64_t reserve) {
   const double cap = bits_per_second / 8.0;
   // A rack may have outgrown its cap. No drain starts there, but its hosts still need the ledger.
-  rate_ =
+  full_rate_ =
       cap - std::max(least_reserve(cap), std::min<double>(reserve, cap - ledger::kLeastGranted));
-  if (room_left_until_) rate_ *= 1 - AskQueue::kMostHeld;
+  update_rate();
   // At a much lower rate, one grant at the old would take many seconds to make up for.
   tokens_ = std::max(tokens_, -rate_ * to_seconds(kWindow));
 }
 
-void Budget::leave_room_until(Time end) {
-  if (!std::exchange(room_left_until_, end + kWindow)) rate_ *= 1 - AskQueue::kMostHeld;
+void Budget::leave_room(double bytes, Time end) {
+  using Tenths = std::chrono::duration<int64_t, std::deci>;  // so that the entries stay few
+  room_left_[std::chrono::ceil<Tenths>(end + kWindow)] += bytes;
+  update_rate();
+}
+
+void Budget::update_rate() {
+  double room = 0;
+  for (const auto& [end, bytes] : room_left_) room += bytes;
+  rate_ = full_rate_ - std::min(room, AskQueue::kMostHeld * full_rate_);
 }
 
 uint64_t Budget::largest_grant() const {
@@ -96,9 +104,10 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
 
 Time Budget::next_chance(Time now) const {
   if (rate_ == 0) return Time::max();
-  if (queue_.next(rate_) == nullptr) return room_left_until_.value_or(Time::max());
+  const Time more_room = room_left_.empty() ? Time::max() : room_left_.begin()->first;
+  if (queue_.next(rate_) == nullptr) return more_room;
   if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / refill_rate()) + 1us);
-  return spent_.empty() ? Time::max() : spent_.front().first;
+  return spent_.empty() ? more_room : spent_.front().first;
 }
 
 void Budget::release(uint64_t bytes, Time now, const std::string& rack) {
@@ -106,6 +115,13 @@ void Budget::release(uint64_t bytes, Time now, const std::string& rack) {
   queue_.note_release(rack, bytes);
   outstanding_ -= bytes;
   spend(bytes, now);
+}
+
+void Budget::write_off(uint64_t bytes, Time end, const std::string& rack) {
+  bytes = std::min(bytes, outstanding_);
+  queue_.note_release(rack, bytes);
+  outstanding_ -= bytes;
+  leave_room(bytes, end);
 }
 
 void Budget::charge(uint64_t bytes, Time now, const std::string& rack) {
@@ -140,10 +156,8 @@ void Budget::advance(Time now) {
   tokens_ = std::min(tokens_ + refill_rate() * seconds, rate_ * to_seconds(kBurst));
   queue_.advance(now - refilled_);
   refilled_ = now;
-  if (room_left_until_ && now >= *room_left_until_) {
-    room_left_until_.reset();
-    rate_ /= 1 - AskQueue::kMostHeld;
-  }
+  if (std::erase_if(room_left_, [&](const auto& room) { return room.first <= now; }) > 0)
+    update_rate();
   for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
     spent_bytes_ -= spent_.front().second;
   }

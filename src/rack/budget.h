@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "base/units.h"
@@ -25,8 +26,9 @@ class Budget {
 
   // Nothing is granted until it is set. `reserve` is in bytes a second, and is never granted.
   void set_cap(uint64_t bits_per_second, uint64_t reserve = 0);
-  // Leaves room for all that an earlier leader may have granted, and that may cross until then.
-  void leave_room_until(Time end);
+  // Leaves room for bytes that may cross until then, and that nobody will release. It leaves no
+  // more than can be held at once.
+  void leave_room(double bytes, Time end);
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0,
@@ -41,6 +43,8 @@ class Budget {
 
   // Reports granted bytes that have been delivered, or never will be.
   void release(uint64_t bytes, Time now, const std::string& rack = "");
+  // Reports granted bytes whose sender has been lost. They may cross until `end`.
+  void write_off(uint64_t bytes, Time end, const std::string& rack = "");
   // Reports bytes that crossed without a grant.
   void charge(uint64_t bytes, Time now, const std::string& rack = "");
   // Adds to the total only: for bytes that the reserve or a grant has made room for.
@@ -53,11 +57,13 @@ class Budget {
 
  private:
   double refill_rate() const;
+  void update_rate();
   void advance(Time now);
   void spend(uint64_t bytes, Time now);
 
-  double rate_ = 0;
-  std::optional<Time> room_left_until_;
+  double full_rate_ = 0;
+  double rate_ = 0;                   // less the room that is left
+  std::map<Time, double> room_left_;  // bytes, each until that time
   double tokens_ = 0;
   Time refilled_{};
   double idle_share_ = 1;  // a moving average

@@ -79,6 +79,9 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
       const auto grant = co_await leader->call<proto::Grant>(request, 24h);
       granted = grant.bytes();
       idle_share_ = grant.idle_percent() / 100.0;
+      if (grant.accounts().out() != accounts_.out() || grant.accounts().in() != accounts_.in())
+        accounts_since_ = now();
+      accounts_ = grant.accounts();
     } catch (const Error&) {
       continue;  // one of the two racks is between leaders
     }
@@ -90,6 +93,17 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
     close();
   }
   throw Error(Error::kUnknown, "the connection was closed");
+}
+
+Task<> Pacer::renew(size_t bytes, Time granted_at, Time deadline) {
+  proto::AskGrant request;
+  request.set_to_rack(to_rack_);
+  request.set_bytes(bytes);
+  *request.mutable_renews() = granted_at >= accounts_since_ ? accounts_ : proto::GrantAccounts();
+  const net::ConnectionPtr leader = member_.leader();
+  if (!leader) throw Error(Error::kUnknown, "this rack has no leader");
+  if ((co_await leader->call<proto::Grant>(request, deadline - now())).bytes() == 0)
+    throw Error(Error::kUnknown, "a leader cannot renew grants just now");
 }
 
 void Pacer::follow(net::ConnectionPtr leader) {

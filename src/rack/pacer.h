@@ -30,6 +30,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
 
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
+  Task<> renew(size_t bytes, Time granted_at, Time deadline) override;
   void close() override;
   double idle_share() const override { return idle_share_; }
 
@@ -50,6 +51,8 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   Time prepaid_until_{};
   CondVar prepaid_changed_;
   net::ConnectionPtr grantor_;
+  proto::GrantAccounts accounts_;  // of every grant since:
+  Time accounts_since_{};
   size_t owed_to_grantor_ = 0;
   size_t owed_to_nobody_ = 0;  // granted by earlier leaders
 };

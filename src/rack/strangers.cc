@@ -28,6 +28,12 @@ void Strangers::note_grant(const std::string& rack, uint64_t bytes, uint64_t fee
   racks_[rack].granted_until = now + time_for(bytes, kGrantedShare * rate);
 }
 
+void Strangers::note_write_off(const std::string& rack, uint64_t bytes, Time end, Time now) {
+  Rack& own = racks_[rack];
+  own.written_off = bytes + (now < own.written_off_until ? own.written_off : 0);
+  own.written_off_until = end;
+}
+
 uint64_t Strangers::believe(const std::string& rack, Way way, uint64_t bytes, double rate,
                             Time now) {
   double& credit = racks_[rack].credit[way];
@@ -45,6 +51,8 @@ uint64_t Strangers::believe(const std::string& rack, Way way, uint64_t bytes, do
 Time Strangers::next_turn(const std::string& rack, double rate, Time now) {
   const Rack& own = racks_[rack];
   if (own.held > 0 && own.held >= kHeldShare * rate) return Time::max();
+  if (now < own.written_off_until && own.held + own.written_off >= kHeldShare * rate)
+    return own.written_off_until;
   const bool is_wanted = std::ranges::any_of(racks_, [&](const auto& other) {
     return other.first != rack && now < other.second.asked_until;
   });

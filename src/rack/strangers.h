@@ -22,6 +22,8 @@ class Strangers {
   // `fee` is what asking for the grant has put on the uplink, each way.
   void note_grant(const std::string& rack, uint64_t bytes, uint64_t fee, double rate, Time now);
   void note_release(const std::string& rack, uint64_t bytes) { racks_[rack].held -= bytes; }
+  // Released bytes for which room is left until `end`. They count as held until then.
+  void note_write_off(const std::string& rack, uint64_t bytes, Time end, Time now);
   void note_ask(const std::string& rack, Time now) { racks_[rack].asked_until = now + 1s; }
   // Of the bytes that a rack says have crossed without a grant, returns those that are believed.
   // A rack that is no stranger may be hostile too. It is believed for more, in step with its
@@ -34,7 +36,9 @@ class Strangers {
 
  private:
   struct Rack {
-    uint64_t held = 0;               // granted and not released
+    uint64_t held = 0;  // granted and not released
+    uint64_t written_off = 0;
+    Time written_off_until{};
     Time granted_until{};            // its grants have used up its share until then
     Time charged_until{};            // and so have its bytes without a grant
     std::array<double, 2> credit{};  // by Way: the bytes that its grants make plausible

@@ -23,13 +23,14 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
     : network_(network),
       ledger_(ledger),
       term_(term),
+      grant_lifetime_(net::grant_lifetime(network.failure_timeout())),
       begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
   // A budget keeps a third of so low a cap in reserve.
   for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
   if (!vacant_since) return;
-  // A host that is cut off tells nobody what waits in its sockets, but its connections fail.
+  // A host that is cut off tells nobody what waits in its sockets, but its grants expire.
   for (Budget& budget : budgets_)
-    budget.leave_room_until(begins_ + network.failure_timeout() * 9 / 8);
+    budget.leave_room(std::numeric_limits<double>::infinity(), begins_ + grant_lifetime_);
 }
 
 Task<> Uplink::run() {
@@ -130,6 +131,7 @@ Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
 Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker) {
   const auto self = shared_from_this();
   if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
+  if (request.has_renews()) co_return co_await renew(request, asker);
   const Direction direction = direction_of(*asker);
   Semaphore::Permit turn;
   if (direction == kIn) turn = co_await await_turn(*asker);
@@ -137,19 +139,21 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   HostShares::Asking asking;
   if (direction == kOut) {
     const bool is_paused = request.urgency() == proto::AskGrant::PAUSED;
-    asking = co_await host_shares_.await_room(asker->peer().name, bytes, is_paused,
-                                              budgets_[kOut].bytes_per_second());
+    asking = co_await host_shares_.await_room(asker->peer().name, HostShares::kPages, bytes,
+                                              is_paused, budgets_[kOut].bytes_per_second());
     if (stopped_ || !asker->is_open()) throw Error(Error::kConflict, "the ask came to nothing");
   }
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
   Outstanding outstanding;
   uint32_t idle_inbound = 100;
+  proto::GrantAccounts accounts;
   if (direction == kOut && !request.to_rack().empty()) {
     request.set_bytes(bytes);
     const proto::Grant inbound = co_await take_inbound(request, outstanding);
     bytes = std::min(bytes, inbound.bytes());
     idle_inbound = inbound.idle_percent();
+    accounts.set_in(inbound.accounts().in());
     waited_ +=
         std::chrono::microseconds(std::min<uint64_t>(inbound.waited_us(), 1'000'000)) / *asks;
   }
@@ -159,9 +163,14 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
       co_await take(direction, bytes, request.urgency(), request.priority(), rack_of(*asker));
   grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
-  Outstanding& total = account_of(asker).by_rack[request.to_rack()];
+  host_shares_.note_wait(asker->peer().name, std::chrono::microseconds(grant.waited_us()));
+  Account& account = account_of(asker);
+  direction == kOut ? accounts.set_out(account.id) : accounts.set_in(account.id);
+  *grant.mutable_accounts() = accounts;
+  Outstanding& total = account.by_rack[request.to_rack()];
   total.bytes += grant.bytes();
-  if (direction == kOut) host_shares_.note_grant(asker->peer().name, grant.bytes());
+  if (direction == kOut)
+    host_shares_.note_grant(asker->peer().name, HostShares::kPages, grant.bytes());
   if (direction == kIn) {
     strangers_.note_grant(asker->peer().rack, grant.bytes(), kGrantFee,
                           budgets_[kIn].bytes_per_second(), now());
@@ -173,6 +182,28 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
     unused.set_delivered(bytes - grant.bytes());
     other->tell(unused);
   }
+  co_return grant;
+}
+
+// Only a leader that the ledger has lately confirmed may renew. So its successor knows when the
+// last of its grants expires.
+Task<proto::Grant> Uplink::renew(proto::AskGrant request, net::ConnectionPtr asker) {
+  const Direction direction = direction_of(*asker);
+  for (const Direction either : {kOut, kIn}) charge_for(*asker, either, kGrantFee);
+  const uint64_t account = direction == kOut ? request.renews().out() : request.renews().in();
+  proto::Grant grant;
+  if (account != account_of(asker).id) {
+    // Its word alone must not halve this uplink.
+    if (direction == kIn && strangers_.contains(rack_of(*asker))) co_return grant;
+    budgets_[direction].leave_room(request.bytes(), now() + grant_lifetime_);
+  }
+  if (stopped_ || begins_ == Time::max() || now() >= confirmed_until_) {
+    recheck_leadership();
+    co_return grant;
+  }
+  grant.set_bytes(request.bytes());
+  if (Outstanding unused; direction == kOut && !request.to_rack().empty())
+    grant = co_await take_inbound(request, unused);
   co_return grant;
 }
 
@@ -266,7 +297,11 @@ void Uplink::tell_next_leader(const std::string& rack, uint64_t extra) {
 }
 
 void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {
-  if (direction_of(asker) == kOut) return charge(direction, bytes);
+  if (direction_of(asker) == kOut) {
+    const double rate = budgets_[direction].bytes_per_second();
+    return charge(direction,
+                  host_shares_.believe(asker.peer().name, direction == kIn, bytes, rate));
+  }
   const Strangers::Way way = direction == kIn ? Strangers::kSent : Strangers::kReturned;
   bytes = strangers_.believe(rack_of(asker), way, std::min(bytes, kMaxChargeBytes),
                              budgets_[kIn].bytes_per_second(), now());
@@ -278,9 +313,17 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
   const Direction direction = direction_of(asker);
   report.set_delivered(std::min(report.delivered(), outstanding.bytes));
   outstanding.bytes -= report.delivered();
-  if (direction == kOut) host_shares_.note_release(asker.peer().name, report.delivered());
-  budgets_[direction].release(report.delivered(), now(), rack_of(asker));
+  if (direction == kOut)
+    host_shares_.note_release(asker.peer().name, HostShares::kPages, report.delivered());
   if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
+  if (report.sender_is_lost()) {
+    budgets_[direction].write_off(report.delivered(), now() + grant_lifetime_, rack_of(asker));
+    if (direction == kIn && report.delivered() > 0)
+      strangers_.note_write_off(asker.peer().rack, report.delivered(), now() + grant_lifetime_ + 1s,
+                                now());
+  } else {
+    budgets_[direction].release(report.delivered(), now(), rack_of(asker));
+  }
   charge_for(asker, direction, report.extra());
   charge_for(asker, direction == kOut ? kIn : kOut, report.returned());
   if (const auto other = outstanding.other_leader.lock()) other->tell(report);
@@ -302,11 +345,12 @@ Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
       Account& left = self->accounts_[asker];
-      for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], left);
+      for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], asker);
       for (auto& [rack, outstanding] : left.by_rack) {
         proto::ReleaseGrant all;
         all.set_to_rack(rack);
         all.set_delivered(outstanding.bytes);
+        all.set_sender_is_lost(true);
         self->release_outstanding(*asker, outstanding, all);
       }
       self->accounts_.erase(asker);

@@ -59,6 +59,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   };
   using OutstandingByRack = std::map<std::string, Outstanding>;
   struct Account {
+    uint64_t id = random_id();
     OutstandingByRack by_rack;
     std::array<uint64_t, 2> of_calls{};  // by direction
   };
@@ -76,12 +77,13 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0, std::string rack = "");
+  Task<proto::Grant> renew(proto::AskGrant request, net::ConnectionPtr asker);
   struct Gathering;
   bool cannot_grant() const;
   Task<> gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call);
   Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, bool urgent,
                                net::ConnectionPtr asker);
-  void release_of_call(Direction direction, uint64_t bytes, Account& account);
+  void release_of_call(Direction direction, uint64_t bytes, const net::ConnectionPtr& asker);
   Task<Semaphore::Permit> await_turn(const net::Connection& asker);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
@@ -97,6 +99,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   net::Network& network_;
   ledger::Client& ledger_;
   const int64_t term_;
+  const Duration grant_lifetime_;
   Time begins_;
   Time confirmed_until_{};
   std::optional<Time> unanswered_since_;  // its requests to be confirmed

@@ -44,8 +44,13 @@ Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionP
 
 Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call) {
   const proto::CallBytes& bytes = request.bytes();
+  const Budget& budget = budgets_[kIn];
+  const HostShares::Asking asking = co_await host_shares_.await_room(
+      asker->peer().name, HostShares::kCalls,
+      std::min(std::max(bytes.out(), bytes.in()), budget.largest_call()), request.urgent(),
+      budget.bytes_per_second());
   Semaphore::Permit permit;
-  if (!request.urgent() || std::max(bytes.out(), bytes.in()) > budgets_[kIn].largest_grant())
+  if (!request.urgent() || std::max(bytes.out(), bytes.in()) > budget.largest_grant())
     permit = co_await gathering_.acquire();
   if (call.abandoned) co_return;
   call.begun = true;
@@ -64,24 +69,27 @@ Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes, bool u
   while (held < wanted()) {
     const uint64_t more = (co_await take(direction, wanted() - held, urgency)).bytes();
     account_of(asker).of_calls[direction] += more;
+    host_shares_.note_grant(asker->peer().name, HostShares::kCalls, more);
     held += more;
   }
   co_return held;
 }
 
 void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker) {
-  release_of_call(kOut, report.granted().out(), account_of(asker));
-  release_of_call(kIn, report.granted().in(), account_of(asker));
-  charge(kOut, report.extra().out());
-  charge(kIn, report.extra().in());
+  release_of_call(kOut, report.granted().out(), asker);
+  release_of_call(kIn, report.granted().in(), asker);
+  charge_for(*asker, kOut, report.extra().out());
+  charge_for(*asker, kIn, report.extra().in());
   budgets_[kOut].count(std::min(report.covered().out(), kMaxChargeBytes));
   budgets_[kIn].count(std::min(report.covered().in(), kMaxChargeBytes));
 }
 
-void Uplink::release_of_call(Direction direction, uint64_t bytes, Account& account) {
+void Uplink::release_of_call(Direction direction, uint64_t bytes, const net::ConnectionPtr& asker) {
+  Account& account = account_of(asker);
   bytes = std::min(bytes, account.of_calls[direction]);
   if (bytes == 0) return;
   account.of_calls[direction] -= bytes;
+  host_shares_.note_release(asker->peer().name, HostShares::kCalls, bytes);
   budgets_[direction].release(bytes, now());
   changed_.notify();
 }

@@ -20,7 +20,7 @@ def test_the_cap_holds_while_a_drain_into_a_full_rack_ends_beside_another(lab):
         vms("long", count=8, rack="r01", memory="192KiB", **STILL),
         vms("short", count=1, rack="r03", memory="16KiB", **STILL),
     ]
-    lab.up(scenario(*families, hosts=(1, 10, 1), cap="2Mbps"))
+    lab.up(scenario(*families, hosts=(1, 10, 1), cap="3Mbps"))
     long = lab.start_drain("r01", "--to", "r02")
     wait_for(lambda: any(vm["rack"] == "r02" for name, vm in lab.vms().items() if "long" in name))
     lab.drain("r03", "--to", "r02")

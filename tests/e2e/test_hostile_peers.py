@@ -545,3 +545,15 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
     lab.gangway("drains", "set-cap", "80Mbps")
     assert ask(lab, "drains", "watch")["result"] == "DRAINED"
     assert_unharmed(lab, 2)
+
+
+def test_bytes_that_a_host_only_claims_to_have_sent_do_not_stall_its_racks_drain(lab):
+    up(lab, vms(count=1))
+    (liar,) = {"r01-h01", "r01-h02"} - {lab.vms()["web-0001"]["host"]}
+    leaders = lambda: {rack["name"]: rack["leader"] for rack in ask(lab, "rack", "list")}
+    peer = Peer(lab, liar, wait_for(lambda: leaders()["r01"]))
+    lie = lambda: peer.call("ReleaseGrant", extra=1 << 30)
+    lie()
+    drain = lab.start_drain("r01", "--to", "r02")
+    wait_for(lambda: lie() and drain.poll() is not None, 35)
+    assert drain.returncode == 0

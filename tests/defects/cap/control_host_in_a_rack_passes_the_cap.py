@@ -1,5 +1,5 @@
 """operations.md puts the control hosts in racks. Here rack c1 has the coordinator and two hosts
-for guests, behind one uplink, and `rack set-cap c1 20Mbps`. Nobody grants or charges what a
+for guests, behind one uplink, and `rack set-cap c1 80Mbps`. Nobody grants or charges what a
 control host sends and receives. So while a drain into c1 fills its cap, the calls of another
 drain, between two other racks, come on top. And export-image enters c1 at the holder's cap.
 """
@@ -11,13 +11,15 @@ import tomllib
 from common import lab_up
 from gangway_lab import tables
 from harness import BIN, execute, scenario, vms
-from steps import STILL, all_live, coordinator, fullest_second_into, judge
+from steps import STILL, all_live, coordinator, judge
+from uplinks import fullest_second_into, lowest_cap
 
-BITS = 20e6
+BITS = 80e6
+STEADY_RESERVE = 8 * (32e3 + 2 * 12e3 + 500e3)  # see docs/cap.md
 
 
 def case():
-    guests = vms("large", count=3, memory="16MiB", **STILL), vms(
+    guests = vms("large", count=3, memory="56MiB", **STILL), vms(
         "small", count=120, rack="r03", memory="16KiB", **STILL
     )
     with lab_up(scenario(*guests, hosts=(3, 2, 2), cap="400Mbps")) as lab:
@@ -56,11 +58,16 @@ def case():
                     )
                 )
             all_live(lab, 9)
-            lab.gangway("rack", "set-cap", "c1", "20Mbps")
+            lab.gangway("rack", "set-cap", "c1", "80Mbps")
             drain = lambda source, to, *more: lab.gangway(
                 "drain", source, "--to", to, "--max-pause", "60s", *more
             )
-            measure = lambda work: fullest_second_into(control["pid"], work) / BITS
+
+            def measure(work):
+                """No member catches up here, so the room for that must stay empty."""
+                for_catching_up = (lowest_cap(lab, "c1") - 1) * 1e6 / 2 - STEADY_RESERVE
+                return fullest_second_into(control["pid"], work) / (BITS - for_catching_up)
+
             drain("r01-h03", "r02")
             time.sleep(2)
             drain("r01-h01", "c1", "--detach"), drain("r01-h02", "c1", "--detach")

@@ -7,9 +7,10 @@ import time
 
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
-from steps import STILL, judge, peaks, show_peaks
+from steps import STILL, judge
+from uplinks import peaks, show_peaks
 
-CAP = 4e6
+CAP = 7e6
 
 
 def case():
@@ -36,13 +37,13 @@ def case():
             time.sleep(5)
             lab.command("undo")
 
-        lab.gangway("rack", "set-cap", "r02", "4Mbps")
+        lab.gangway("rack", "set-cap", "r02", "7Mbps")
         doomed = {vm["host"]: name for name, vm in lab.vms().items() if vm["rack"] == "r02"}
         time.sleep(6)  # the leader's confirmation lapses. A prune would first have it confirmed
         measure("idle", lambda: lab.gangway("vm", "delete", *doomed.values()), 7)
 
         drain = "drain", "r01", "--to", "r02", "--max-pause", "60s", "--detach", "--cap"
-        measure("drain", lambda: lab.gangway(*drain, "4Mbps"), 8)
+        measure("drain", lambda: lab.gangway(*drain, "7Mbps"), 8)
         for number in (1, 2):
             measure(f"stall {number}", lambda: strike("pause", "store-quorum"), 8)
         leaders = lambda: {rack["name"]: rack["leader"] for rack in ask(lab, "rack", "list")}
@@ -55,7 +56,7 @@ def case():
             for command in (("rack", "set-cap", "r02"), ("drains", "set-cap"), drain)
         ]
         print(*too_low, sep="\n")
-        refused = all(status == 2 and "least is 4 Mbps" in text for status, text in too_low)
+        refused = all(status == 2 and "least is 7 Mbps" in text for status, text in too_low)
         name = max(worst, key=worst.get)
         return worst[name] > 1 or not refused, (
             f"the fullest second had {worst[name]:.2f} times the cap ({name}); "

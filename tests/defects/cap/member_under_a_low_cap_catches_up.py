@@ -13,8 +13,9 @@ from harness import scenario, vms, wait_for
 from ops import within
 from steps import STILL, coordinator, edit_config, judge
 from storage_lab import etcdctl
+from uplinks import lowest_cap
 
-MISSED = 4  # megabytes, which that cap lets through in 4 s
+MISSED = 4  # megabytes, which that cap needs seconds for
 
 
 def is_whole(lab):
@@ -30,7 +31,8 @@ def case():
         lab.command("strike", "kill", behind)
         lab.command("undo")
         wait_for(lambda: attempt(lab, "rack", "set-cap", "r01", "8Mbps")[0] == 2)
-        lab.gangway("rack", "set-cap", "r01", "9Mbps")
+        lowest = lambda: f"{lowest_cap(lab, 'r01')}Mbps"  # which grows with the store
+        wait_for(lambda: attempt(lab, "rack", "set-cap", "r01", lowest())[0] == 0)
         took = {}
         for fault in sys.argv[1:] or ("partition", "power-loss"):
             wait_for(lambda: is_whole(lab))

@@ -8,7 +8,8 @@ import time
 
 from common import attempt, lab_up
 from harness import scenario, vms
-from steps import STILL, judge, peaks, show_peaks
+from steps import STILL, judge
+from uplinks import peaks, show_peaks
 
 CAP = 20e6
 

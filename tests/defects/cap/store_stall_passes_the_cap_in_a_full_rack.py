@@ -11,7 +11,8 @@ import time
 
 from common import ask, lab_up
 from harness import scenario, vms
-from steps import STILL, judge, peaks, show_peaks
+from steps import STILL, judge
+from uplinks import peaks, show_peaks
 
 MBPS = int(sys.argv[1]) if len(sys.argv) > 1 else 20
 

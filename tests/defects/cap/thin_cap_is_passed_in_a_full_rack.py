@@ -1,6 +1,6 @@
 """No fault. A drain with a thin cap runs into a full rack: 32 hosts, 640 guests. Each host that
 has a log of the open drain asks the ledger for its guests' records. The cap must hold, and the
-drain must end. Usage: [MBPS], by default 4, the lowest that such a rack accepts.
+drain must end. Usage: [MBPS], by default 7, the lowest that such a rack accepts.
 """
 
 # Slow: it takes six minutes.
@@ -10,9 +10,10 @@ import time
 
 from common import attempt, lab_up
 from harness import scenario, vms
-from steps import STILL, judge, peaks, show_peaks
+from steps import STILL, judge
+from uplinks import peaks, show_peaks
 
-MBPS = int(sys.argv[1]) if len(sys.argv) > 1 else 4
+MBPS = int(sys.argv[1]) if len(sys.argv) > 1 else 7
 
 
 def case():

@@ -431,6 +431,34 @@ TEST_F(Connections, SendNoMoreThanTheirPacerGrantsAndAccountForEveryByte) {
   EXPECT_TRUE(pacer->closed);
 }
 
+TEST_F(Connections, KeepStuckBytesOnlyWhileTheirGrantsAreRenewed) {
+  struct Renewing : Allowance {
+    Task<> renew(size_t bytes, Time, Time) override {
+      EXPECT_EQ(bytes, granted - settled);
+      if (++renewals > 2) throw Error(Error::kUnknown, "no leader");
+      renewed_at = now();
+      co_return;
+    }
+    int renewals = 0;
+    Time renewed_at;
+  };
+  constexpr Duration kFailureTimeout = 1s;
+  const ConnectionPtr connection =
+      dial_mute_peer(loopback_.join({"stuck", Role::kHost, "r1"}, kFailureTimeout));
+  const auto pacer = std::make_shared<Renewing>();
+  pacer->allowed = 64 * kMiB;
+  connection->pace_with(pacer);
+  for (int i = 0; i < 32; ++i) connection->tell(numbered(i), patterned(kMiB));
+  run_until([&] {  // the peer is heard, though it reads nothing
+    if (pacer->closed) return true;
+    mute_->write(as_bytes(words({kPong})));
+    mute_->flush();
+    return false;
+  });
+  EXPECT_THAT(result_of(connection->watch()), HasSubstr("no leader has renewed"));
+  EXPECT_GT(now() - pacer->renewed_at, grant_lifetime(kFailureTimeout) - 500ms);
+}
+
 TEST_F(Connections, GiveUpOnASilentPeerThatHoldsGrantsEvenIfNoReplyIsAwaited) {
   const ConnectionPtr connection =
       dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 500ms));

@@ -46,6 +46,25 @@ class UplinkTest : public testing::Test {
       co_await sleep(100ms);
     }
   }
+  proto::Grant granted_to(const net::ConnectionPtr& asker) {
+    proto::AskGrant request;
+    request.set_bytes(kGrant);
+    return result_of(uplink_->ask(request, asker));
+  }
+  static bool renews(Uplink& uplink, const proto::Grant& grant, const net::ConnectionPtr& asker) {
+    proto::AskGrant request;
+    request.set_bytes(grant.bytes());
+    *request.mutable_renews() = grant.accounts();
+    return result_of(uplink.ask(request, asker)).bytes() > 0;
+  }
+  // It asks again, as a host does.
+  void renew(const proto::Grant& grant, const net::ConnectionPtr& asker) {
+    for (int tries = 0; !renews(*uplink_, grant, asker); result_of(sleep(100ms)))
+      ASSERT_LT(++tries, 600);
+  }
+  double rate(Uplink::Direction direction = Uplink::kOut) const {
+    return uplink_->budget(direction).bytes_per_second();
+  }
   static uint64_t await(const std::shared_ptr<std::optional<uint64_t>>& answer) {
     run_until([&] { return answer->has_value(); });
     return **answer;
@@ -150,6 +169,49 @@ TEST_F(UplinkTest, NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders) 
   EXPECT_LE(8 * bytes, kCap);
 }
 
+TEST_F(UplinkTest, RenewalTakesRoomOnlyIfThisLeaderNoLongerCountsTheGrant) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  const double full = rate();
+  const net::ConnectionPtr first = connect("a2");
+  const proto::Grant grant = granted_to(first);
+  renew(grant, first);
+  EXPECT_EQ(rate(), full);
+
+  const net::ConnectionPtr second = connect("a2");
+  first->close("it was cut off");
+  run_until([&] { return rate() < full; });
+  EXPECT_EQ(rate(), full - kGrant) << "the bytes may still be in its socket";
+  renew(grant, second);
+  EXPECT_LT(rate(), full - kGrant);
+}
+
+TEST_F(UplinkTest, LeaderThatHasResignedOrIsReplacedRenewsNothing) {
+  for (const bool resigns : {true, false}) {
+    start();
+    uplink_->set_cap(100 * kOneGrantASecond, true);
+    const net::ConnectionPtr sender = connect("a2");
+    const proto::Grant grant = granted_to(sender);
+    resigns ? uplink_->stop_granting() : members_.ledger.leaders["a"].set_term(2);
+    run_until([&] { return uplink_->is_stalled(); });
+    EXPECT_FALSE(renews(*uplink_, grant, sender));
+    uplink_->stop();
+  }
+}
+
+TEST_F(UplinkTest, ReceivingLeaderLeavesRoomForAnUnknownGrantOnlyOfARackThatIsDrained) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  uplink_->set_senders({"b"});
+  const double full = rate(Uplink::kIn);
+  proto::Grant unknown;
+  unknown.set_bytes(kGiB);
+  EXPECT_FALSE(renews(*uplink_, unknown, connect("c1")));
+  EXPECT_EQ(rate(Uplink::kIn), full);
+  renew(unknown, connect("b1"));
+  EXPECT_EQ(rate(Uplink::kIn), full / 2);
+}
+
 TEST_F(UplinkTest, CallGetsNoGrantForMoreThanASecondHolds) {
   start();
   uplink_->set_cap(20 * kOneGrantASecond, true);
@@ -220,6 +282,79 @@ TEST_F(UplinkTest, HostOfTheRackHoldsOnlyItsShareOnAllItsConnections) {
   release.set_delivered(kGrant);
   uplink_->release(release, hoarder[0]);
   run_until([&] { return granted() == before + 1; });
+}
+
+TEST_F(UplinkTest, HostThatReportsEndlessBytesDoesNotStopItsNeighbour) {
+  start();
+  uplink_->set_cap(200 * kOneGrantASecond, true);
+  const net::ConnectionPtr liar = connect("a2");
+  const net::ConnectionPtr neighbour = connect("a3");
+  proto::ReleaseGrant of_pages;
+  of_pages.set_extra(kGiB);
+  proto::ReleaseCall of_calls;
+  of_calls.mutable_extra()->set_out(kGiB);
+  const auto lie = [&] {
+    uplink_->release(of_pages, liar);
+    uplink_->release(of_calls, liar);
+  };
+  lie();
+  for (int i = 0; i < 10; ++i) {
+    run_until([&, answer = ask(neighbour)] {
+      lie();
+      return *answer == kGrant;
+    });
+  }
+}
+
+// Otherwise an honest host on a lossy path could come to report more than is believed.
+TEST(HostSharesTest, HostThatHasSentMuchWithoutAGrantWaitsForItsNext) {
+  HostShares shares;
+  constexpr uint64_t kRate = 10 * kMiB;
+  const Time reported = now();
+  EXPECT_EQ(shares.believe("a2", false, kRate / 2, kRate), kRate / 2);
+  result_of(shares.await_room("a2", HostShares::kPages, kKiB, false, kRate));
+  EXPECT_GT(now() - reported, 900ms);
+}
+
+TEST_F(UplinkTest, HostThatKeepsTheGrantsOfItsCallsDoesNotStopItsNeighbour) {
+  start();
+  uplink_->set_cap(200 * kOneGrantASecond, true);
+  const net::ConnectionPtr hoarder = connect("a2");
+  const net::ConnectionPtr neighbour = connect("a3");
+  EXPECT_EQ(await(ask(neighbour)), kGrant);
+  proto::AskCallGrant call;
+  call.mutable_bytes()->set_out(kGrant);
+  call.set_urgent(true);
+  for (int i = 0; i < 500; ++i) {
+    spawn("asking",
+          [uplink = uplink_, call, hoarder]() -> Task<> { co_await uplink->ask(call, hoarder); });
+  }
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(await(ask(neighbour)), kGrant);
+}
+
+TEST_F(UplinkTest, HostWhoseAsksAreAllUrgentLeavesItsNeighbourAShare) {
+  start();
+  uplink_->set_cap(200 * kOneGrantASecond, true);
+  const auto use_up = [&](const net::ConnectionPtr& asker, proto::AskGrant::Urgency urgency,
+                          int& grants) {
+    spawn("sending", [uplink = uplink_, asker, urgency, &grants]() -> Task<> {
+      proto::AskGrant request;
+      request.set_bytes(kGrant);
+      request.set_urgency(urgency);
+      proto::ReleaseGrant release;
+      release.set_delivered(kGrant);
+      for (; !co_await try_await(uplink->ask(request, asker)); ++grants)
+        uplink->release(release, asker);
+    });
+  };
+  int& urgent = forever<int>(0);
+  int& ordinary = forever<int>(0);
+  const net::ConnectionPtr greedy = connect("a2");
+  const net::ConnectionPtr neighbour = connect("a3");
+  for (int i = 0; i < 100; ++i) use_up(greedy, proto::AskGrant::PAUSED, urgent);
+  use_up(neighbour, proto::AskGrant::BULK, ordinary);
+  run_until([&] { return ordinary >= 60; });
+  EXPECT_LT(urgent, 60 * ordinary) << "by their turns alone, it is over 150 to one";
 }
 
 TEST_F(UplinkTest, AskForItsOwnRackIsNotPassedOn) {

@@ -1,0 +1,30 @@
+# The lowest cap
+
+**The problem.** A control host that [catches up](bugs/store-catches-up-past-the-cap.md) or [restarts](bugs/restart-reads-the-store-past-the-cap.md) passed its rack's lowest cap, and pacing etcd starved it.
+And at a full rack's lowest cap, [pages got a sixth](bugs/drain-at-the-lowest-cap-crawls.md). A cap may be refused, so both are answered by refusing more.
+
+**The first guess was wrong.** It was to reserve twice the database's size in each second. These are the fullest seconds into one control host of three, on links of 1 Gbps, at `872b4a4a`.
+Each is one run, on a busy machine. That host was cut off during the workload, and then came back, had its daemons restarted, and lost power, in that order.
+
+| what it missed | database, MB | back from the partition | restarted | after the loss of power | the room now kept, before rounding |
+|---|---|---|---|---|---|
+| 400 moves | 1.54 | **7.94** | 1.00 | 7.75 | 9.2 |
+| 900 moves: 19,654 entries | 3.40 | 12.18 | 2.10 | 12.40 | 20.4 |
+| 1,200 moves: 20,489 entries | 4.50 | 8.60 | 2.76 | 7.37 | 25.8 |
+| 1,600 moves | 6.05 | 11.49 | 1.90 | 9.79 | 28.9 |
+| 15,000 writes like a heartbeat | 1.34 | 5.65 | 0.11 | 5.58 | 8.0 |
+| 26,000 of those | 2.31 | 3.47 | 0.08 | 2.48 | 13.9 |
+| 1,000 values of 6 kB, like definitions | 6.25 | 6.33 | 0.07 | 6.46 | 29.3 |
+
+So it took up to 5.2 times the database. Until its first snapshot, at 20,000 entries, etcd sends its log, which also has each transaction's conditions. Afterwards it sends the database, and the factor is under 2.
+The log has at most 25,000 entries, and one took about 620 bytes. Hence twice the database, and four times more up to 16 MiB. A plain factor of 6 would cost a fleet with 128 MiB 6.4 Gbps in place of 2.3.
+Five control hosts, the sending side and a large database were not measured.
+
+**The cost.** That room is never granted. For such a fleet it is 9% of a cap of 25 Gbps, in the racks with a control host, where 5% was kept before.
+A small cluster whose control hosts stand in its racks needs a cap of about 270 Mbps, where 9 did.
+
+**Half for pages.** The lowest cap is twice the reserve: 7 Mbps for 32 hosts, where it was 4.
+
+**A store that outgrows a cap in force.** The reserve could stop at half of the cap, and keep the drain's speed. It grows instead, since the promise comes first. It stops where the drain would never end.
+
+**Not tried.** A lower `--snapshot-count` would shorten the log, and so the 16 MiB. A daemon that is far behind could load the records, and not replay their changes.

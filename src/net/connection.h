@@ -71,8 +71,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // else would tell of a peer whose daemon has frozen, which looks the same from here.
   void set_patient(bool is_patient) { is_patient_ = is_patient; }
   bool is_open() const { return !close_reason_; }
-  // Whether it was closed from the other end. A peer that loses power only falls silent.
-  bool has_peer_hung_up() const { return has_peer_hung_up_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();
 
@@ -129,7 +127,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity peer_;
   std::optional<std::string> close_reason_;
   CondVar closed_;
-  bool has_peer_hung_up_ = false;
   bool expects_congestion_ = false;
   bool is_patient_ = false;
 

@@ -32,11 +32,11 @@ def case():
             assert attempt(lab, "rack", "set-cap", "r03", "2Mbps")[0] == 2
             (leaving,) = [name for name, vm in lab.vms().items() if vm["host"] == "r02-h01"]
             with held_at(lab, leaving, "paused"):  # so that the drain stays open
-                cap = "2Mbps" if "control" in sys.argv else "20Mbps"
+                cap = "2Mbps" if "control" in sys.argv else "80Mbps"
                 lab.start_drain("r02-h01", "--to", "r01", "--cap", cap)
                 wait_for(lambda: "goes to r03" in lab.gangway("events").stdout, 30)
                 if "control" not in sys.argv:
-                    wait_for(lambda: cap_of(lab, "r03") == 20e6, 30)
+                    wait_for(lambda: cap_of(lab, "r03") == 80e6, 30)
                     assert attempt(lab, "drains", "set-cap", "2Mbps")[0] in (0, 2)
                 is_too_low = soon(lambda: cap_of(lab, "r03") == 2e6, 5)
                 return is_too_low, f"r03 has a cap of {cap_of(lab, 'r03') / 1e6} Mbps"

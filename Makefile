@@ -7,15 +7,18 @@ REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
 END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab
-# How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
-LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
-          if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
+# How many end-to-end tests run at once: one for each so many cores, if it can have 3 GiB.
+labs = $(shell awk -v most=$$(($$(nproc) / $1)) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
+         if (labs > most) labs = most; print labs ? labs : 1 }' /proc/meminfo)
+LABS ?= $(call labs,4)
+# The long tests have small labs, which use about one core each.
+SMALL_LABS = $(if $(filter file,$(origin LABS)),$(call labs,2),$(LABS))
 # CI runs two makes at once, and ninja has no lock of its own.
 CMAKE_BUILD = flock $(BUILD) cmake --build $(BUILD)
 # Each names its report after the target that runs it. Most of ctest's time is spent waiting.
 CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) + 1))
 # With loadgroup the tests are handed out singly, so that no lab is left with a queue of long ones.
-PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) --dist loadgroup \
+PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadgroup \
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
@@ -83,15 +86,15 @@ unit-long: test-programs
 
 end-to-end: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -m 'not long'
+	$(PYTEST) -n $(LABS) -m 'not long'
 
 end-to-end-long: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -m 'long and not (known_issue or slow)'
+	$(PYTEST) -n $(SMALL_LABS) -m 'long and not (known_issue or slow)'
 
 # The tests that are expected to fail. Each shows one of the README's known issues.
 known-issues: test-programs kvm-host
-	$(PYTEST) -m 'known_issue and not slow' -rX
+	$(PYTEST) -n $(SMALL_LABS) -m 'known_issue and not slow' -rX
 
 # Upgrades clusters of the releases with protocols 5 and 6, which it builds from git's history.
 # With STORED=tests/upgrade it renews the files from which tests/e2e/test_upgrade.py starts.

@@ -1,5 +1,6 @@
 """Compares the model with Gangway's lists, with every host's libvirt, and with the processes."""
 
+import time
 import xml.etree.ElementTree as xml
 from collections import Counter
 
@@ -13,6 +14,7 @@ from .cluster import Objection, eventually, require, require_equal
 from .model import COPIES, PAUSED, RUNNING, SHUT_OFF
 
 NAMESPACE = "urn:gangway:guest"
+LOWERING_NS = 2 * 10**9  # until a lower cap binds, as in tests/checker
 
 
 def settle(cluster):
@@ -64,6 +66,8 @@ def _follow_restarts(model, vms):
             )
             require(vm["host"] in guest.may_restart_on, f"{guest.name} restarted on {vm['host']}")
             guest.arrive(vm["host"])
+    for lift in (lift for drain in model.drains for lift in drain.lifts):
+        lift[1] = min(lift[1], time.monotonic_ns() + LOWERING_NS)
 
 
 def _compare_guests(model, vms):

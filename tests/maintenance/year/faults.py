@@ -1,5 +1,6 @@
 """Faults between drains, and the switching off and on that a drain is for."""
 
+import math
 import time
 
 from . import agreement, commands, virsh
@@ -48,6 +49,9 @@ def switch_off(cluster, hosts, fault="power-loss", confirm=None):
     guests = model.listed(hosts) if hosts else []
     for guest in guests:
         cluster.logs.note_killed(guest.name)
+    for drain in model.open_drains():
+        if drain.paused and any(guest.image for guest in guests):
+            drain.lifts.append([time.monotonic_ns(), math.inf])
     for host in hosts:
         cluster.strike(fault, host, *["--no-confirm"] * bool(confirm))
     model.off.update(hosts)

@@ -63,6 +63,9 @@ class Drain:
     ended_ns: float = math.inf
     earlier_caps: list[tuple[int, float]] = field(default_factory=list)  # until when, and how high
     paused: bool = False
+    lifts: list[list[float]] = field(
+        default_factory=list
+    )  # from and until when a restore lifted its cap
     cancelled: bool = False
     struck: bool = False  # by a fault
     disturbed: bool = False  # by anything that may abort a move

@@ -34,7 +34,7 @@ def require_under_the_caps(cluster):
     model, peak = cluster.model, 0
     for (rack, direction), series in cap.load(cluster.layout.uplink_samples, model.racks).items():
         for drain in model.drains:
-            for begin, end, limit in _periods(model, drain, rack):
+            for begin, end, limit in _periods(cluster, drain, rack):
                 inside = (series.before >= begin) & (series.after <= end)
                 part = cap.Series(series.before[inside], series.value[inside], series.after[inside])
                 share = cap.fullest_second(part)[0] * 8 / limit
@@ -43,13 +43,21 @@ def require_under_the_caps(cluster):
     return peak
 
 
-def _periods(model, drain, rack):
+def _periods(cluster, drain, rack):
     """From its start until each raise of its cap, and until its end. A rack that the drain does
     not use may carry other traffic, such as a replica's."""
     if rack not in {uplink["rack"] for uplink in drain.report["drain"]["uplinks"]}:
         return
     others = [
-        d for d in model.drains if d.began_ns < drain.ended_ns and drain.began_ns < d.ended_ns
+        d
+        for d in cluster.model.drains
+        if d.began_ns < drain.ended_ns and drain.began_ns < d.ended_ns
     ]
     for end, limit in [*drain.earlier_caps, (drain.ended_ns, drain.cap)]:
-        yield drain.answered_ns, end, max([limit] + [d.cap for d in others if d is not drain])
+        begin, limit = drain.answered_ns, max([limit] + [d.cap for d in others if d is not drain])
+        # While a guest is being restored, a paused drain lets it have the default cap.
+        for since, until in (lift for lift in drain.lifts if lift[0] < end):
+            yield begin, since, limit
+            yield since - 10**9, min(until + 10**9, end), max(limit, cluster.default_cap)
+            begin = until
+        yield begin, end, limit

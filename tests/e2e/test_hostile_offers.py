@@ -48,4 +48,5 @@ def test_a_domain_gets_no_more_memory_than_its_record_says(lab):
     fleet = Fleet(lab)
     reason = refusal_of_a_lie(fleet, "large", b">32768</memory>", b">3145728</memory>")
     assert "more than its record says" in reason
-    assert not list(lab.layout.host(VICTIM).libvirt.glob("log/libvirt/qemu/large*"))
+    lab.gangway("drains", "cancel")
+    wait_for(lambda: list(fleet.copies("large")) == [HOSTILE])

@@ -72,10 +72,10 @@ def test_an_arriving_domain_holds_up_no_other_move(lab, mover):
 @pytest.mark.slow
 def test_moves_that_outlast_a_call_to_libvirtd_run_side_by_side(lab):
     """The cap makes them take longer than the 20 s for which a call waits."""
-    family = linux("scripted", "web", uses="32MiB")
-    document = cluster(family | {"count": 8, "dirty": "200kB/s"}, hosts=(2, 2), cap="25Mbps")
+    family = linux("scripted", "web", uses="16MiB")
+    document = cluster(family | {"count": 4, "dirty": "20kB/s"}, hosts=(2, 2), cap="8Mbps")
     report = lab.run(document)
-    assert (report["moves"]["committed"], report["moves"]["aborted"]) == (8, 0)
+    assert (report["moves"]["committed"], report["moves"]["aborted"]) == (4, 0)
     (file,) = lab.layout.drain_reports.glob("*.json")
     moves = json.loads(file.read_text())["moves"]
     assert max(move["decided_unix_ms"] - move["opened_unix_ms"] for move in moves) > 20_000

@@ -1,6 +1,7 @@
 """Storage that stalls keeps a domain from moving, and never freezes its guest."""
 
 import contextlib
+import subprocess
 
 import nbd
 import pytest
@@ -24,12 +25,21 @@ def guest_on_the_network(fleet, target="vda", bus="virtio"):
         yield server
 
 
+def wait_until_it_runs_again(fleet):
+    """libvirt also says that it runs just after its quiet stop has begun."""
+    wait_for(lambda: fleet.lab.log("web")[-1].get("quiet"))
+    wait_for(lambda: fleet.copy(SOURCE, "web").state == "running")
+
+
 def assert_runs_until_abort(fleet, target, is_stopping=lambda: False):
     def is_aborted():
         assert fleet.copy(SOURCE, "web").state == "running" and not is_stopping()
         return f"aborted: the storage of {target} has not answered" in fleet.log(SOURCE)
 
     wait_for(is_aborted)
+    # QEMU answers only if it does not wait with its main lock, which the guest's devices need too.
+    command = ["virsh", "-c", fleet.uris[SOURCE], "domblkstat", "web"]
+    subprocess.run(command, check=True, capture_output=True, timeout=60)
 
 
 def assert_moves(fleet, drain):
@@ -57,7 +67,7 @@ def test_no_pause_begins_while_a_disks_server_has_stalled(lab):
     fleet = patient_fleet(lab)
     with guest_on_the_network(fleet, "hda", "ide") as server:
         with after_quiet_stop(lab, "web") as (drain, _):
-            wait_for(lambda: fleet.copy(SOURCE, "web").state == "running")
+            wait_until_it_runs_again(fleet)
             server.stalls = lambda host, _: host == SOURCE
         assert_runs_until_abort(fleet, "hda")
         server.recover()
@@ -88,7 +98,7 @@ def test_no_pause_begins_while_a_disks_file_system_has_stalled(lab):
             <source file='{lab.folder}/medium'/><target dev='vda' bus='virtio'/></disk>"""
         start(lab, fleet, "web", devices=medium)
         with after_quiet_stop(lab, "web") as (drain, _):
-            wait_for(lambda: fleet.copy(SOURCE, "web").state == "running")
+            wait_until_it_runs_again(fleet)
             file.waiting = []
         assert_runs_until_abort(fleet, "vda")
         file.release()

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <libvirt/libvirt-qemu.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +16,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPatience = 10s;  // less than a call's, which would blame libvirtd
+constexpr Duration kMoment = 250ms;
+constexpr Duration kAnswerLasts = 1s;
 constexpr Duration kMaxLookInterval = 50ms;
 
 bool comes_true(Time deadline, const std::function<bool()>& condition) {
@@ -111,17 +114,54 @@ std::string find_stalled_disk(virConnectPtr connection, const std::string& uuid,
   return "";
 }
 
-}  // namespace
-
-std::string await_disks(const std::string& uri, const std::string& uuid,
-                        const std::vector<OpenDisk>& files) {
-  const std::string disk = Connection::shared(uri).call(
+std::string try_disks(const std::string& uri, const std::string& uuid,
+                      const std::vector<OpenDisk>& files) {
+  return Connection::shared(uri).call(
       "trying its disks", "requests of " + uuid,
       [uuid, files](virConnectPtr to) { return find_stalled_disk(to, uuid, files); });
-  if (disk.empty()) return "";
-  return fmt::format(
-      "the storage of {} has not answered for {}, and a pause would last until it does", disk,
-      format_duration(kPatience));
+}
+
+}  // namespace
+
+void StalledDisks::set_files(std::vector<OpenDisk> files) {
+  files_ = std::move(files);
+  brief_check_ = {};
+}
+
+void StalledDisks::check() { refuse(try_disks(uri_, uuid_, files_)); }
+
+bool StalledDisks::check_briefly() {
+  for (;;) {
+    if (!brief_check_.valid()) {
+      brief_check_ = run_detached([uri = uri_, uuid = uuid_, files = files_] {
+        std::string disk = try_disks(uri, uuid, files);
+        return std::pair(std::move(disk), now());
+      });
+    }
+    if (brief_check_.wait_for(kMoment) != std::future_status::ready) return false;
+    const auto [disk, ended_at] = brief_check_.get();
+    refuse(disk);
+    if (now() < ended_at + kAnswerLasts) return true;
+  }
+}
+
+void StalledDisks::run_after(std::function<void()> work) const {
+  run_detached([uri = uri_, uuid = uuid_, files = files_, work = std::move(work)] {
+    try {
+      while (!try_disks(uri, uuid, files).empty()) continue;
+    } catch (const Error& error) {
+      spdlog::warn("{}: uuid={}", error.what(), uuid);
+    }
+    work();
+  });
+}
+
+void StalledDisks::refuse(const std::string& disk) {
+  were_found_ = !disk.empty();
+  if (disk.empty()) return;
+  throw Error(Error::kFailed,
+              "the storage of {} has not answered for {}, and a pause would last until it does",
+              disk, format_duration(kPatience));
 }
 
 }  // namespace gangway::libvirt

@@ -3,14 +3,37 @@
 // it.
 #pragma once
 
+#include <future>
+
 #include "libvirt/storage/open_disks.h"
 
 namespace gangway::libvirt {
 
-// Waits until each disk has completed a request, and returns an empty text. After some seconds it
-// says which has not. `files` are as find_open_disks() gave them. Any thread may call. It throws
-// Error.
-std::string await_disks(const std::string& uri, const std::string& uuid,
-                        const std::vector<OpenDisk>& files);
+// One thread at a time may call; the last two calls may overlap a check. The checks throw Error.
+class StalledDisks {
+ public:
+  StalledDisks(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}
+
+  void set_files(std::vector<OpenDisk> files);  // for each move, as find_open_disks() gives them
+
+  // Waits until each disk has completed a request. After some seconds it throws, with the disk's
+  // name.
+  void check();
+  // The same, but it returns false if that takes more than a moment, and is then called again.
+  bool check_briefly();
+
+  bool were_found() const { return were_found_; }  // by the last check
+  // Calls `work` on a thread of its own, once the disks answer or libvirtd fails.
+  void run_after(std::function<void()> work) const;
+
+ private:
+  void refuse(const std::string& disk);  // unless it is empty
+
+  const std::string uri_;
+  const std::string uuid_;
+  std::vector<OpenDisk> files_;
+  std::future<std::pair<std::string, Time>> brief_check_;  // the stalled disk, and when it ended
+  std::atomic<bool> were_found_ = false;
+};
 
 }  // namespace gangway::libvirt

@@ -5,12 +5,10 @@
 
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/obstacles.h"
-#include "libvirt/checks/stalled_disks.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
-#include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
 #include "proto/domain_move.pb.h"
 
@@ -25,8 +23,6 @@ constexpr char kSavedOnce[] =
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
-// The rounds go on if the disks take longer to answer.
-constexpr Duration kWaitForDisks = 250ms;
 constexpr Duration kWaitForOthersJob = 10s;
 constexpr Duration kRefusalStands =
     1min;  // then a move may try whether the policy has been changed
@@ -51,6 +47,13 @@ bool has_small_state(const std::string& xml) {
 void drop_job(auto& owner, const std::string& name) {
   owner.reset();
   await_end_of_job(name, 10s);
+}
+
+void end_attempt(Attempt& attempt, const Hold& hold, const ImageLinks& images) {
+  const bool stays_paused = attempt.cancel();
+  if (stays_paused && hold.exists()) hold.begin(/*was_running=*/false);
+  if (attempt.owes_a_suspend()) hold.begin_owing_a_suspend();
+  if (!hold.exists()) images.settle();  // or else whoever ends the hold does
 }
 
 }  // namespace
@@ -91,31 +94,11 @@ std::shared_ptr<Job> Outgoing::begin_job(const More&... more) {
   }
 }
 
-void Outgoing::check_disks_answer() {
-  if (const std::string reason = await_disks(uri_, uuid_, disks_.offered()); !reason.empty())
-    throw Error(Error::kFailed, "{}", reason);
-}
-
-// As check_disks_answer(), but it waits only briefly, and is then called again.
-bool Outgoing::have_disks_answered() {
-  for (;;) {
-    if (!disks_tried_.valid()) {
-      disks_tried_ = run_detached([uri = uri_, uuid = uuid_, files = disks_.offered()] {
-        std::string reason = await_disks(uri, uuid, files);
-        return std::pair(std::move(reason), now());
-      });
-    }
-    if (disks_tried_.wait_for(kWaitForDisks) != std::future_status::ready) return false;
-    const auto [reason, ended_at] = disks_tried_.get();
-    if (!reason.empty()) throw Error(Error::kFailed, "{}", reason);
-    if (now() < ended_at + kBetweenLooksAtDisks) return true;
-  }
-}
-
 std::string Outgoing::begin() {
   cancel();
   // Its pause would be taken for a user's, and the guest would never run again.
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
+  if (stalls_.were_found()) stalls_.check();  // the last job may still wait for them
   std::unique_lock beginning(beginning_);
   auto job = begin_job<SourceJob>();
   const std::string xml = job->xml(), cookie = job->cookie();
@@ -134,8 +117,8 @@ std::string Outgoing::begin() {
   link_tag_ = random_id();
   offer.set_link_tag(link_tag_);
   disks_.add_to(offer);
-  disks_tried_ = {};
-  check_disks_answer();  // or the destination's QEMU would hang as it opens them
+  stalls_.set_files(disks_.offered());
+  stalls_.check();  // or the destination's QEMU would hang as it opens them
   *offer.mutable_variables() = variables::copy_of(offered_xml_);
   offered_variables_ = offer.variables().content();
   offer.set_xml(xml);
@@ -155,8 +138,8 @@ void Outgoing::accept(std::string_view answer) {
 
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
 std::optional<Duration> Outgoing::quiet_stop() {
+  stalls_.check();
   cancel();
-  check_disks_answer();
   const std::lock_guard beginning(beginning_);
   auto job = begin_job<SourceJob>();
   if (!job->is_running()) {
@@ -269,7 +252,7 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 }
 
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
-  if (!is_approaching_ && !have_disks_answered()) return std::nullopt;
+  if (!is_approaching_ && !stalls_.check_briefly()) return std::nullopt;
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
   // QEMU opens its images again by their paths as it ends its stream. It is better not to come
@@ -295,7 +278,7 @@ std::optional<Time> Outgoing::approach_pause(Time deadline) {
 }
 
 std::optional<Time> Outgoing::stopped_since() {
-  if (disks_tried_.valid()) return std::nullopt;
+  if (!is_approaching_) return std::nullopt;
   return attempt()->saver().stopped_since();
 }
 
@@ -380,14 +363,16 @@ void Outgoing::cancel() {
   read_only_.remove();
   open_latch();
   if (!attempt_) return;
-  const bool stays_paused = attempt_->cancel();
+  if (stalls_.were_found() && !hold_.exists()) {
+    // QEMU 7.2 waits for its disks with its main lock whenever a migration ends, as in a stop.
+    stalls_.run_after(
+        [last = attempt_, hold = hold_, images = images_] { end_attempt(*last, hold, images); });
+  } else {
+    end_attempt(*attempt_, hold_, images_);
+  }
   if (attempt_->has_stopped_early()) starts_late_ = true;
-  const bool owes_a_suspend = attempt_->owes_a_suspend();
   attempt_.reset();
   is_approaching_ = false;
-  if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
-  if (owes_a_suspend) hold_.begin_owing_a_suspend();
-  if (!hold_.exists()) images_.settle();  // or else whoever ends the hold does
 }
 
 void Outgoing::confirm(bool undefine) {

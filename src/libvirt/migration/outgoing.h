@@ -3,6 +3,7 @@
 #include "guest/migration.h"
 #include "guest/process/process_memory.h"
 #include "libvirt/checks/same_disks.h"
+#include "libvirt/checks/stalled_disks.h"
 #include "libvirt/migration/attempt.h"
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/read_only_mounts.h"
@@ -63,8 +64,6 @@ class Outgoing final : public guest::Departure {
  private:
   template <typename Job, typename... More>
   std::shared_ptr<Job> begin_job(const More&... more);
-  void check_disks_answer();
-  bool have_disks_answered();
   std::shared_ptr<Attempt> attempt();
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
@@ -91,8 +90,7 @@ class Outgoing final : public guest::Departure {
   std::string prepared_cookie_;
   bool has_full_channel_ = false;
   size_t pages_in_state_ = 0;
-  // await_disks() before the pause, and when it ended.
-  std::future<std::pair<std::string, Time>> disks_tried_;
+  StalledDisks stalls_{uri_, uuid_};
   std::atomic<bool> is_approaching_ = false;  // the pause, in this attempt
   Time approach_ends_;
   Time next_look_at_disks_;

@@ -1,7 +1,6 @@
 """Strikes a scenario's faults, each at its moment, and undoes them."""
 
 import concurrent.futures
-import contextlib
 import random
 import threading
 import time
@@ -37,6 +36,7 @@ class _Progress:
         self._sizes = dict.fromkeys((guest.name for guest in scenario.leaving()), 0)
         self._read_at = 0
         self.receivers = set()
+        self.paused = set()  # of those that remain
 
     def remaining(self):
         with self._lock:
@@ -51,10 +51,14 @@ class _Progress:
         size = log.stat().st_size
         if size != self._sizes[name]:
             self._sizes[name] = size
-            host = read_lines(log)[-1]["host"]
+            last = read_lines(log)[-1]
+            host = last["host"]
+            self.paused.discard(name)
             if self._scenario.rack_of(host) not in self._scenario.drained:
                 del self._sizes[name]
                 self.receivers.add(host)
+            elif last["event"] == "pause":
+                self.paused.add(name)
 
 
 class Schedule:
@@ -153,37 +157,53 @@ class Schedule:
             last = stop()
 
     def _strike_when_due(self, index, fault):
+        if fault.share is not None and fault.target in _ROLES_OF_OPEN_MOVES:
+            return self._strike_an_open_move(index, fault)
+
         def attempt():
             if fault.share is None:
                 due = time.monotonic() >= self._began + fault.seconds
             else:
-                gone = len(self._leaving) - len(self._progress.remaining())
-                due = gone >= fault.share * len(self._leaving) - 1e-9
+                due = self._is_reached(fault.share, len(self._progress.remaining()))
             if not due:
                 raise NotYet("the command returned first")
-            if fault.share is None or fault.target not in _ROLES_OF_OPEN_MOVES:
-                return self._strike(index, fault)
-            with self._one_move_kept_open(index):
-                targets = Targets(self._cluster, self._injector, self._draws[index])
-                hosts = targets.find(fault.target)
-            strike = self._injector.strike(fault.do, fault.target, hosts, fault.limit, index=index)
-            return _announce(fault, strike)
+            return self._strike(index, fault)
 
         return self._keep_trying(attempt, lambda: self._returned.wait(_POLL))
 
-    @contextlib.contextmanager
-    def _one_move_kept_open(self, index):
-        """On a busy machine, all the other moves can end while the lab asks which are open."""
-        logs = self._cluster.layout.guest_log
-        remaining = self._progress.remaining()
-        guest = next((g for g in remaining if read_lines(logs(g))[-1]["event"] != "pause"), None)
-        if guest:
-            self._breakpoints.set(guest, "stopping", index)
+    def _is_reached(self, share, remaining):
+        return len(self._leaving) - remaining >= share * len(self._leaving) - 1e-9
+
+    def _strike_an_open_move(self, index, fault):
+        """One move is kept open, from when enough guests have paused until the target is found. On
+        a busy machine, all the others can pause before those have resumed."""
+        held = []
+
+        def release():
+            while held:
+                self._breakpoints.release(held.pop(), "stopping", index)
+
+        def find():
+            remaining = self._progress.remaining()
+            running = [guest for guest in remaining if guest not in self._progress.paused]
+            if not self._is_reached(fault.share, len(running)):
+                release()
+            elif running and not held:
+                held.append(running[0])
+                self._breakpoints.set(running[0], "stopping", index)
+            if not self._is_reached(fault.share, len(remaining)):
+                raise NotYet("the command returned first")
+            try:
+                return Targets(self._cluster, self._injector, self._draws[index]).find(fault.target)
+            finally:
+                release()
+
         try:
-            yield
+            hosts = self._keep_trying(find, lambda: self._returned.wait(_POLL))
         finally:
-            if guest:
-                self._breakpoints.release(guest, "stopping", index)
+            release()
+        strike = self._injector.strike(fault.do, fault.target, hosts, fault.limit, index=index)
+        return _announce(fault, strike)
 
     def _strike_at_the_end(self, index, fault):
         deadline = time.monotonic() + 30  # for a role that an earlier fault has left vacant

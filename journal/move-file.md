@@ -31,7 +31,7 @@ So it stays on a tmpfs, and a reboot means "may have run".
 **The destination's file before Prepare.** libvirt calls the hook in the same way for an incoming migration as for a start, so the hook would
 have needed an exception, and a second file to grant it. Until the domain is defined it is transient and cannot be resumed, so nothing needs a fence.
 The file is written between Prepare and the definition. The hook then refuses others' incoming migrations too.
-The simulator found the gap that this opens, in 5 of 900 seeds: a daemon that dies between the two may leave an empty QEMU. The next one ends it when it learns that it has lost the move.
+The simulator found the gap that this opens, in 5 of 900 seeds: a daemon that dies between the two may leave an empty QEMU. To end it on the verdict still left it in 4 of 2,500 seeds. The next daemon now ends it as it starts, without asking the ledger.
 
 **A rebooted destination gives the domain back.** That was the first rule, on the guess that its firmware variables and TPM might not be on its disk.
 They are synced before the handover. And the rule loses data: while the store is down, the domain can run at the destination for hours,

@@ -110,6 +110,10 @@ void strike_now_and_then() {
 void migrate(Domain& domain, Qemu& from, Machine& to) {
   if (!to.powered || libvirtd(to).outages > 0 || active_on(to, from.uuid) != nullptr) return;
   if (is_fenced(to, from.uuid)) return;
+  for (const auto& [uuid, other] : domains()) {
+    const bool is_there = libvirtd(to).definitions.contains(uuid) || active_on(to, uuid) != nullptr;
+    if (is_there && uuid != from.uuid && other.name == domain.name) return;
+  }
   Qemu& arrived = qemus().emplace_back(from);
   arrived.machine = &to;
   from.alive = from.running = false;
@@ -174,8 +178,10 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     qemu.running ? static_cast<void>(qemu.running = false) : run_domain(qemu);
   } else if (action == 2) {
     // A destination has no autostart until it has settled, so nobody can switch it off there.
+    const auto record = record_of_domain(uuid);
     const bool keeps_autostart =
-        is_moving && libvirt.definitions[uuid].autostart != domain.definition.autostart;
+        (record && record->has_uncommitted()) ||
+        (is_moving && libvirt.definitions[uuid].autostart != domain.definition.autostart);
     if (!keeps_autostart) domain.definition.autostart = !domain.managed && world().one_in(2);
     libvirt.define(
         uuid, {++domain.definition.version, keeps_autostart ? libvirt.definitions[uuid].autostart

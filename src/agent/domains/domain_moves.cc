@@ -127,6 +127,16 @@ Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
 }
 
+Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted) {
+  const proto::LibvirtDomain& domain = adopted->definition().libvirt();
+  const Path directory = parts_.guests.directory_of(adopted->instance());
+  const auto end = [&](DomainHost& host) { host.end_arrival(domain, directory); };
+  while (adopted->vmm().is_alive() && parts_.files.find(domain.uuid()) == nullptr &&
+         co_await try_await(parts_.libvirt.run(end))) {
+    co_await sleep(1s);
+  }
+}
+
 // ---- Both
 
 std::set<std::string> DomainMoves::fenced_guests() const {
@@ -152,7 +162,10 @@ Task<bool> DomainMoves::settle_files(std::string guest) {
     Settler settler(parts_, file);
     bool is_gone = false;
     const auto error = co_await try_await(settler.settle(), is_gone);
-    if (error && error->kind() == Error::kCorrupt) co_await parts_.files.read_again(uuid);
+    if (error && error->kind() == Error::kCorrupt) {
+      co_await parts_.files.read_again(uuid);
+      if (parts_.files.find(uuid) == nullptr) continue;
+    }
     if (error) throw Error(*error);
     is_settled &= is_gone;
   }
@@ -199,13 +212,6 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
     const bool is_here = state.is_defined || state.motion != DomainHost::Motion::kShutOff;
     if (verdict == Verdict::kOpen ? state.is_held : is_here)
       co_return co_await fence(co_await file_from(record));
-  }
-  // An earlier daemon has died between Prepare and the file.
-  const auto instance = parts_.guests.domain(record.definition().libvirt().uuid());
-  if (verdict == Verdict::kLost && instance && instance->instance() == instance_made_by(move)) {
-    const Path directory = parts_.guests.directory_of(instance->instance());
-    co_await parts_.libvirt.run(
-        [&](DomainHost& host) { host.end_arrival(record.definition().libvirt(), directory); });
   }
   proto::ChangeGuest change = ledger::settled_request(guest, move);
   if (verdict == Verdict::kOpen) {

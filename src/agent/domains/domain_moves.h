@@ -33,6 +33,8 @@ class DomainMoves {
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
   Task<> fence_destination(const proto::GuestRecord& record);
+  // For a daemon that starts. The last may have died between Prepare and the move file.
+  Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
 
   // Ends this host's part in the moves of that guest, as far as the ledger allows. Returns false if
   // one waits for its other end. Throws Error::kCorrupt if one waits for an administrator.

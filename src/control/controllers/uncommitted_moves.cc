@@ -74,8 +74,10 @@ void UncommittedMoves::reconcile_domain(const std::string& name, const proto::Gu
   const MoveRecord& move = guest.uncommitted().move();
   if (cluster_.fencing.is_known_off(guest.owner())) {
     const std::string& uuid = guest.definition().libvirt().uuid();
+    const Time handed_over = now() - cluster_.records.uncommitted_for(name);
     for (const std::string& host : cluster_.inventory.owners_of(uuid)) {
-      if (host == move.source()) continue;
+      // A silent host may still list the domain from a time before this move.
+      if (host == move.source() || !cluster_.inventory.has_answered(host, handed_over)) continue;
       if (cluster_.inventory.is_outdated_about(host, uuid)) return;  // its list is on its way
       const std::string reason =
           fmt::format("{} is off, and others have taken it to {}", guest.owner(), host);

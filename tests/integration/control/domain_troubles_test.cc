@@ -54,6 +54,22 @@ TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
   });
 }
 
+TEST_F(DomainsTest, AListFromBeforeTheHandoverShowsNobodyWhoHasTakenTheDomainOn) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await look_at(kThird);
+    co_await go_away(kThird);
+    racks_->hold_moves = false;
+    co_await eventually([&] { return vm().host() == kDestination; });
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
+  });
+}
+
 TEST_F(DomainsTest, TheLoserOfAnEarlierMoveHasNotTakenTheDomainOn) {
   test([&]() -> Task<> {
     racks_->hold_syncs = true;

@@ -72,7 +72,6 @@ void Registration::set_disk_failed(bool failed) {
 
 proto::HostRecord Registration::record() const {
   proto::HostRecord host = describe_();
-  host.set_unmarked(is_unmarked_);
   host.set_disk_failed(disk_failed_);
   for (const std::string& guest : unmanaged_) {
     if (host.unmanaged_guests_size() < ledger::kMaxUnmanagedNames) host.add_unmanaged_guests(guest);

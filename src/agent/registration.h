@@ -37,7 +37,6 @@ class Registration {
   proto::HostRecord record() const;
 
   ledger::Client& ledger_;
-  const bool is_unmarked_ = !ledger_.has_mark();
   const Describe describe_;
   const FindUnmanaged find_unmanaged_;
   std::set<std::string> unmanaged_;

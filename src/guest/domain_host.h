@@ -30,7 +30,6 @@ class DomainHost {
     std::string uuid;
     std::string name;
     Motion motion = Motion::kShutOff;
-    bool is_defined = false;
   };
   virtual std::vector<Listed> list() = 0;  // it reads no XML
 

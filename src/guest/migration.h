@@ -1,7 +1,7 @@
 // The hypervisor's part in a move: everything but the pages of memory, which Gangway moves itself.
 //
 //   Departure, at the source                        Arrival, at the destination
-//     begin() ------------------ offer -----------> guest::start(), with an empty instance
+//     begin() ------------------ offer -----------> DomainHost::receive()
 //     accept() <---------------- answer ----------- answer()
 //     quiet_stop(), get_ready()                        the pages are arriving meanwhile
 //     approach_pause(), pause()

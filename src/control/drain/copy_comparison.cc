@@ -29,12 +29,6 @@ std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan) 
   return copies;
 }
 
-// A host that has yet to be upgraded answers so to a need that it does not know. The sample must
-// do.
-bool cannot_compare(const std::string& answer) {
-  return answer.starts_with("has no duplicate ") || answer.starts_with("has no original ");
-}
-
 // Replaces each value with its host's answer. Those of a silent host stay.
 Task<> ask_for(ClusterView& cluster, std::string kind, Digests& digests, Time deadline) {
   const Duration timeout = std::max(deadline - now(), kLeastTimeout);
@@ -63,9 +57,8 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time
   co_await ask_for(cluster, "duplicate ", duplicates, deadline);
   // A file on shared storage has no copy, and nobody reads it.
   for (const Copy& copy : copies) {
-    std::string& duplicate = duplicates[copy.move.destination()][copy.file];
-    if (cannot_compare(duplicate)) duplicate.clear();
-    if (!duplicate.empty()) originals[copy.move.source()][copy.file] = kUnknown;
+    if (!duplicates[copy.move.destination()][copy.file].empty())
+      originals[copy.move.source()][copy.file] = kUnknown;
   }
   co_await ask_for(cluster, "original ", originals, deadline);
 
@@ -75,7 +68,6 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time
     const std::string& duplicate = duplicates[move.destination()][copy.file];
     if (duplicate.empty()) continue;
     const std::string& original = originals[move.source()][copy.file];
-    if (cannot_compare(original)) continue;
     if (duplicate == kUnreadable || original == kUnreadable) {
       comparison.undecided[move.guest()] =
           fmt::format("{} cannot read {}, to compare it with the other host's; its log says why",

@@ -216,7 +216,6 @@ void Client::note(const proto::StoreStamp& stamp, const proto::StoreMark& sent) 
   // Replies overtake each other. Only a store that an administrator accepted may lower the mark.
   const bool is_unchanged = sent.SerializeAsString() == kept.SerializeAsString();
   if (stamp.disputed() && !is_unchanged) return;
-  if (stamp.replaces()) former_mark_ = sent;
   if (stamp.keep() && !stamp.disputed() && (is_unchanged || latest.revision() > kept.revision())) {
     mark_.set(latest);
   }

@@ -47,10 +47,6 @@ class Client {
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 
-  bool has_mark() const { return mark_.get().store() != 0; }
-  // The last mark that this daemon has given up for a store that an administrator accepted.
-  const std::optional<proto::StoreMark>& former_mark() const { return former_mark_; }
-
   CallPacer* pacer = nullptr;  // if there is one, it must outlive every call
   // Called when another store answers than before, and when a dispute begins or ends.
   std::function<void()> on_store_changed = [] {};
@@ -98,7 +94,6 @@ class Client {
   std::vector<int> dialling_;  // by control host: the calls that wait for its connection
   std::map<std::string, Known> kept_;
   MarkFile mark_;
-  std::optional<proto::StoreMark> former_mark_;
   uint64_t store_ = 0;  // that answered last
   bool disputed_ = false;
 };

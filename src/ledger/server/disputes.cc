@@ -74,7 +74,6 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   stamp.set_keep(!too_early && !is_disputed(ledger));
   const proto::DisputeRecord* dispute = ledger.disputes.find(caller);
   if (dispute != nullptr && dispute->has_mark()) stamp.set_keep(dispute->accepted());
-  stamp.set_replaces(dispute != nullptr && dispute->accepted() && same(dispute->mark(), mark));
   return stamp;
 }
 

@@ -58,22 +58,16 @@ Motion motion_of(const DomainHandle& domain) {
 }
 
 std::vector<DomainHost::Listed> list(virConnectPtr connection) {
-  const auto uuids_of = [&](unsigned flags) {
-    std::set<std::string> uuids;
-    for (const DomainHandle& each : list_domains(connection, flags))
-      uuids.insert(uuid_of(each.get()));
-    return uuids;
-  };
   const std::vector<DomainHandle> domains = list_domains(connection, 0);
-  const std::set<std::string> defined = uuids_of(VIR_CONNECT_LIST_DOMAINS_PERSISTENT);
-  const std::set<std::string> stopped = uuids_of(VIR_CONNECT_LIST_DOMAINS_SHUTOFF);
+  std::set<std::string> stopped;
+  for (const DomainHandle& each : list_domains(connection, VIR_CONNECT_LIST_DOMAINS_SHUTOFF))
+    stopped.insert(uuid_of(each.get()));
   std::vector<DomainHost::Listed> listed;
   for (const DomainHandle& domain : domains) {
     const std::string uuid = uuid_of(domain.get());
     try {
       listed.push_back({uuid, virDomainGetName(domain.get()),
-                        stopped.contains(uuid) ? Motion::kShutOff : motion_of(domain),
-                        defined.contains(uuid)});
+                        stopped.contains(uuid) ? Motion::kShutOff : motion_of(domain)});
     } catch (const Error& error) {
       if (error.kind() != Error::kNotFound) throw;  // or else it has just gone
     }

@@ -127,9 +127,8 @@ std::vector<Image> read_images(const Path& list) {
   std::vector<Image> images;
   std::ifstream lines(list);
   for (Image each; lines >> each.id.first >> each.id.second >> each.owns_link >> each.is_squashed >>
-                   each.user >> each.group >> std::quoted(each.path) >> std::quoted(each.link);) {
-    each.index = 0;
-    if (lines.peek() == ' ') lines >> each.index;
+                   each.user >> each.group >> std::quoted(each.path) >> std::quoted(each.link) >>
+                   each.index;) {
     images.push_back(each);
   }
   return images;

@@ -52,17 +52,6 @@ class CopyComparisonTest : public CoordinatorTest {
   bool is_comparing_ = false;
 };
 
-TEST_F(CopyComparisonTest, TheSampleWillDoForAHostThatDoesNotKnowTheQuestion) {
-  test([&]() -> Task<> {
-    co_await prepare();
-    answers_["duplicate"] = "has no duplicate local-1/2 /images/base.img";
-    co_await expect_obstacles("");
-    answers_["duplicate"] = "=12";
-    answers_["original"] = "has no original local-1/2 /images/base.img";
-    co_await expect_obstacles("");
-  });
-}
-
 TEST_F(CopyComparisonTest, AHostThatCannotReadItsCopyIsNamed) {
   test([&]() -> Task<> {
     co_await prepare();

@@ -138,8 +138,7 @@ class Host : public guest::DomainHost {
       const bool active = qemu != nullptr || now() < libvirtd(machine_).listed_until[uuid];
       if (!definitions().contains(uuid) && !active) continue;
       listed.push_back({uuid, domain.name,
-                        active && qemu == nullptr ? Motion::kPausedOtherwise : motion_of(qemu),
-                        definitions().contains(uuid)});
+                        active && qemu == nullptr ? Motion::kPausedOtherwise : motion_of(qemu)});
     }
     return listed;
   }

@@ -11,20 +11,14 @@ namespace {
 
 constexpr Duration kLookEvery = 2s;
 
-Task<> ping(net::Network& network, proto::LeaderRecord leader) {
-  const net::ConnectionPtr connection = co_await network.dial(leader.host(), leader.address());
-  const auto error = co_await try_await(connection->call<proto::Done>(proto::Ping()));
-  connection->close("the ping has been answered");
-  if (error) throw Error(*error);
-}
-
 Task<size_t> count_silent(net::Network& network, const ledger::Ledger& ledger, Names racks) {
   size_t silent = 0;
   TaskGroup pings;
   for (const std::string& rack : racks) {
     pings.start([&]() -> Task<> {
       const proto::LeaderRecord* leader = ledger.leaders.find(rack);
-      if (leader == nullptr || co_await try_await(ping(network, *leader))) ++silent;
+      if (leader == nullptr || !co_await answers_ping(network, leader->host(), leader->address()))
+        ++silent;
     });
   }
   co_await pings.join();

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "ledger/rules/domain_moves.h"
 #include "ledger/rules/upgrade.h"
 
 namespace gangway::control {
@@ -51,19 +52,11 @@ std::string doubt_about(const Records& records, const GuestRecord& guest) {
 
 void stage_verdict(const Records& records, etcd::Transaction& to, const std::string& host,
                    const GuestRecord& guest) {
-  proto::MoveRecord move;
-  move.set_id(ledger::upgrade_move_id(host, guest.first_instance()));
-  move.set_guest(guest.definition().name());
-  move.set_source(host);
+  proto::MoveRecord move = ledger::tombstone(ledger::upgrade_move_id(host, guest.first_instance()),
+                                             guest.definition().name(), host, unix_ms());
   move.set_destination(host);
-  move.set_outcome(proto::MoveRecord::NEVER_OPENED);
-  move.set_decided_unix_ms(unix_ms());
   proto::Verdict& verdict = *move.mutable_domain();
-  *verdict.mutable_definition() = guest.definition();
-  proto::LibvirtDomain& domain = *verdict.mutable_definition()->mutable_libvirt();
-  domain.Clear();
-  domain.set_uuid(guest.definition().libvirt().uuid());
-  domain.set_name(guest.definition().libvirt().name());
+  *verdict.mutable_definition() = ledger::definition_for_verdict(guest);
   verdict.set_keeper(guest.owner());
   verdict.add_unsettled(host);
   const proto::OldDomainRecord old = lost_fields_of(guest);

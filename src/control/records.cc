@@ -1,5 +1,7 @@
 #include "control/records.h"
 
+#include <absl/strings/ascii.h>
+
 #include <ranges>
 
 #include "base/names.h"
@@ -359,9 +361,7 @@ const Names& Records::moves_of(std::string_view gang) const {
 }
 
 std::string state_name(proto::GuestRecord::State state) {
-  std::string name = proto::GuestRecord::State_Name(state);
-  for (char& letter : name) letter = std::tolower(letter);
-  return name;
+  return absl::AsciiStrToLower(proto::GuestRecord::State_Name(state));
 }
 
 std::string excerpt(const std::string& text, size_t bytes) {

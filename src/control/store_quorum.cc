@@ -34,18 +34,20 @@ struct Pings {
 
 Task<> ping(net::Network& network, std::string name, std::string address,
             std::shared_ptr<Pings> pings) {
-  net::ConnectionPtr connection;
-  if (!co_await try_await(network.dial(name, address), connection)) {
-    if (!co_await try_await(connection->call<proto::Done>(proto::Ping()))) {
-      pings->answered.insert(name);
-    }
-    connection->close("the ping has ended");
-  }
+  if (co_await answers_ping(network, name, address)) pings->answered.insert(name);
   --pings->open;
   pings->ended.notify();
 }
 
 }  // namespace
+
+Task<bool> answers_ping(net::Network& network, std::string name, std::string address) {
+  net::ConnectionPtr connection;
+  if (co_await try_await(network.dial(name, address), connection)) co_return false;
+  const auto error = co_await try_await(connection->call<proto::Done>(proto::Ping()));
+  connection->close("the ping has ended");
+  co_return !error;
+}
 
 StoreQuorum::Places StoreQuorum::places_of(const proto::DrainRecord& drain) const {
   Places places{.hosts = records_.hosts_in(drain)};

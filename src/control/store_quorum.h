@@ -5,6 +5,8 @@
 
 namespace gangway::control {
 
+Task<bool> answers_ping(net::Network& network, std::string name, std::string address);
+
 // Knows whether the cluster can spare the members of the store, and the control daemons, that are
 // in a drain's racks and hosts. One is there if its control host names one of those racks, or if it
 // has the name or the IP address of one of those hosts. Loop only.

@@ -120,7 +120,7 @@ bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,
                          const proto::Inventory::Fence& fence) {
   if (fence.move() == 0) return true;
   const proto::GuestRecord& guest = value_at(cluster.ledger.guests.all(), fence.guest()).record;
-  return guest.move().id() != fence.move() && !ledger::is_uncommitted(guest, fence.move()) &&
+  return !ledger::is_record_of(guest, fence.move()) &&
          !cluster.ledger.unsettled_moves_of(host).contains(ledger::move_name(fence.move())) &&
          !cluster.inventory.is_outdated_about(host, fence.uuid());
 }

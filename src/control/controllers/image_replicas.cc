@@ -1,7 +1,5 @@
 #include "control/controllers/image_replicas.h"
 
-#include "ledger/rules/uncommitted.h"
-
 namespace gangway::control {
 namespace {
 

@@ -2,7 +2,6 @@
 
 #include "control/controllers/domain_troubles.h"
 #include "control/drain/progress.h"
-#include "control/drain/report.h"
 #include "control/drain/resend_counter.h"
 
 namespace gangway::control {

@@ -47,17 +47,12 @@ Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
     const bool may_be_opened =
         guest.has_definition() ||
         (!order.uuid().empty() && !ledger.guests.unreadable().contains(order.guest()));
-    if (!may_be_opened || guest.move().id() == order.id() || ledger.moves.find(name) ||
-        ledger.moves.unreadable().contains(name) || ledger::is_uncommitted(guest, order.id())) {
+    if (!may_be_opened || ledger::is_record_of(guest, order.id()) || ledger.moves.find(name) ||
+        ledger.moves.unreadable().contains(name)) {
       return {};
     }
-    proto::MoveRecord tombstone;
-    tombstone.set_id(order.id());
-    tombstone.set_guest(order.guest());
-    tombstone.set_source(order.source());
-    tombstone.set_outcome(proto::MoveRecord::NEVER_OPENED);
+    auto tombstone = ledger::tombstone(order.id(), order.guest(), order.source(), unix_ms());
     tombstone.set_reason("its order was withdrawn");
-    tombstone.set_decided_unix_ms(unix_ms());
     ledger.guests.expect(transaction, order.guest(), ledger.guests.revision(order.guest()));
     ledger.moves.put(transaction, name, 0, tombstone);
     return {};

@@ -1,7 +1,6 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
-#include "control/reconciler.h"
 #include "control/requests/accepted_store.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/forget_host.h"

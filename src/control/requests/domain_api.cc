@@ -52,8 +52,7 @@ bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& label
 
 bool is_under_way(const Records& records, uint64_t move) {
   const auto has_it = [&](const std::string& name) {
-    const proto::GuestRecord& guest = *records.guest(name);
-    return guest.move().id() == move || ledger::is_uncommitted(guest, move);
+    return ledger::is_record_of(*records.guest(name), move);
   };
   return std::ranges::any_of(records.moving(), has_it) ||
          std::ranges::any_of(records.uncommitted(), has_it);

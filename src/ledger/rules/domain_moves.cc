@@ -16,10 +16,6 @@ using proto::MoveRecord;
 // A move's record begins in epoch 1, and its handover makes that 2.
 constexpr uint64_t kDecidedEpoch = 3;
 
-bool is_record_of(const GuestRecord& guest, uint64_t move) {
-  return move != 0 && (guest.move().id() == move || is_uncommitted(guest, move));
-}
-
 std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord& move) {
   const proto::Verdict& verdict = move.domain();
   if (!has(verdict.unsettled(), host)) return std::nullopt;
@@ -132,17 +128,21 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
   return change_move(*guest, change, in);
 }
 
+proto::GuestDefinition definition_for_verdict(const GuestRecord& guest) {
+  proto::GuestDefinition definition = guest.definition();
+  definition.clear_libvirt();
+  definition.mutable_libvirt()->set_uuid(guest.definition().libvirt().uuid());
+  definition.mutable_libvirt()->set_name(guest.definition().libvirt().name());
+  return definition;
+}
+
 Effect with_verdict(Effect effect) {
   if (!effect.guest || !effect.move || !effect.guest->definition().has_libvirt()) return effect;
   const GuestRecord& guest = *effect.guest;
   proto::Verdict& verdict = *effect.move->mutable_domain();
   verdict.clear_unsettled();
   if (guest.owner() != effect.move->source() || guest.has_move()) verdict.clear_source_is_fenced();
-  *verdict.mutable_definition() = guest.definition();
-  proto::LibvirtDomain& domain = *verdict.mutable_definition()->mutable_libvirt();
-  domain.Clear();
-  domain.set_uuid(guest.definition().libvirt().uuid());
-  domain.set_name(guest.definition().libvirt().name());
+  *verdict.mutable_definition() = definition_for_verdict(guest);
   verdict.set_keeper(guest.owner());
   verdict.set_is_shut_off(guest.state() != GuestRecord::RUNNING);
   verdict.add_unsettled(effect.move->source());
@@ -151,10 +151,10 @@ Effect with_verdict(Effect effect) {
   return {.remove = true, .move = std::move(effect.move)};
 }
 
-MoveRecord awarded(MoveRecord move, const std::string& keeper, bool may_run) {
+MoveRecord awarded(MoveRecord move, const std::string& keeper) {
   proto::Verdict& verdict = *move.mutable_domain();
   verdict.set_keeper(keeper);
-  verdict.set_is_shut_off(!may_run);
+  verdict.set_is_shut_off(true);
   verdict.clear_source_is_fenced();
   verdict.clear_unsettled();
   verdict.add_unsettled(move.source());

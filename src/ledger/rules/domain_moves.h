@@ -47,11 +47,12 @@ std::optional<DomainAnswer> apply_to_domain(const proto::GuestRecord* guest,
 // If the effect decides a domain's move, this adds the verdict and removes the guest's record.
 // Ledger::stage() calls it, so the coordinator can use the other rules as they are.
 Effect with_verdict(Effect effect);
+proto::GuestDefinition definition_for_verdict(const proto::GuestRecord& guest);
 
 // ---- For the coordinator.
 
-// An administrator's word that this end of the move keeps the domain. With `may_run`, it may resume
-// its paused instance. The other end must be off, or have a move file.
-proto::MoveRecord awarded(proto::MoveRecord move, const std::string& keeper, bool may_run = false);
+// An administrator's word that this end of the move keeps the domain, shut off. The other end must
+// be off, or have a move file.
+proto::MoveRecord awarded(proto::MoveRecord move, const std::string& keeper);
 
 }  // namespace gangway::ledger

@@ -101,6 +101,10 @@ Effect enter(const proto::GuestRecord& guest, proto::GuestRecord::State state,
 void assign(Effect& effect, const std::string& owner, const std::string& boot_id,
             uint64_t instance);
 
+// Stops a delayed OpenMove of that id.
+proto::MoveRecord tombstone(uint64_t move, const std::string& guest, const std::string& source,
+                            int64_t unix_ms);
+
 // ---- Reading a record.
 
 // Every host that the record names, once each: the owner, the other end of a move, and the

@@ -65,6 +65,10 @@ bool keeps(const proto::Image& image, const std::string& host) {
 
 }  // namespace
 
+bool is_record_of(const GuestRecord& guest, uint64_t move) {
+  return move != 0 && (guest.move().id() == move || is_uncommitted(guest, move));
+}
+
 bool is_uncommitted(const GuestRecord& guest, uint64_t move) {
   return guest.has_uncommitted() && guest.uncommitted().move().id() == move;
 }

@@ -20,6 +20,7 @@ namespace gangway::ledger {
 // ---- Reading a record.
 
 bool is_uncommitted(const proto::GuestRecord& guest, uint64_t move);
+bool is_record_of(const proto::GuestRecord& guest, uint64_t move);  // open or uncommitted
 // Whether the source's copy of a domain may still be needed; see proto::UncommittedMove.
 bool awaits_arrival(const proto::GuestRecord& guest);
 // Whether the image of the uncommitted move has all its replicas.

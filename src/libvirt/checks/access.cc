@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/owners.h"
 

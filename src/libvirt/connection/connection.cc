@@ -166,13 +166,7 @@ DomainHandle get_domain(virConnectPtr connection, const std::string& uuid) {
 }
 
 std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags) {
-  virDomainPtr* domains = nullptr;
-  const int count = check(virConnectListAllDomains(connection, &domains, flags));
-  const auto array = own(domains, free);
-  std::vector<DomainHandle> handles;
-  handles.reserve(count);
-  for (int i = 0; i < count; ++i) handles.emplace_back(domains[i]);
-  return handles;
+  return list_all(virConnectListAllDomains, connection, flags, FreeDomain());
 }
 
 std::string uuid_of(virDomainPtr domain) {

@@ -73,6 +73,17 @@ auto own(T* object, auto release) {
   return std::unique_ptr<T, decltype(release)>(object, release);
 }
 
+// Owns the objects that one of libvirt's `ListAll` functions returns.
+template <typename Owner, typename T, typename Release>
+auto list_all(int (*list)(Owner*, T***, unsigned), Owner* owner, unsigned flags, Release release) {
+  T** found = nullptr;
+  const size_t count = check(list(owner, &found, flags));
+  const auto array = own(found, free);
+  std::vector<std::unique_ptr<T, Release>> all;
+  for (T* each : std::span(found, count)) all.emplace_back(each, release);
+  return all;
+}
+
 struct FreeDomain {
   void operator()(virDomainPtr domain) const { virDomainFree(domain); }
 };
@@ -81,6 +92,10 @@ DomainHandle find_domain(virConnectPtr connection, const std::string& uuid);  //
 DomainHandle get_domain(virConnectPtr connection, const std::string& uuid);   // Error::kNotFound
 std::vector<DomainHandle> list_domains(virConnectPtr connection, unsigned flags);
 std::string uuid_of(virDomainPtr domain);
+inline auto snapshots_of(const DomainHandle& domain) {  // parents first
+  return list_all(virDomainListAllSnapshots, domain.get(), VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL,
+                  virDomainSnapshotFree);
+}
 
 // Throws Error::kConflict. libvirt makes each change of an arriving domain wait until it has
 // arrived, and libvirt 11 also each reading of its XML.
@@ -94,5 +109,12 @@ struct DomainState {
   int reason = 0;
 };
 DomainState state_of(virDomainPtr domain);
+
+// A call on the shared connection, whose work is given get_domain().
+auto ask_domain(const std::string& uri, std::string_view doing, const std::string& uuid,
+                auto work) {
+  const auto on_domain = [uuid, work](virConnectPtr to) { return work(get_domain(to, uuid)); };
+  return Connection::shared(uri).call(doing, uuid, on_domain);
+}
 
 }  // namespace gangway::libvirt

@@ -10,14 +10,8 @@ constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;
 constexpr size_t kMaxCheckpointsXml = kMiB;
 
 std::vector<Checkpoint> checkpoints_of(const DomainHandle& domain) {
-  virDomainCheckpointPtr* found = nullptr;
-  const int count = check(
-      virDomainListAllCheckpoints(domain.get(), &found, VIR_DOMAIN_CHECKPOINT_LIST_TOPOLOGICAL));
-  const auto array = own(found, free);
-  std::vector<Checkpoint> checkpoints;
-  checkpoints.reserve(count);
-  for (int i = 0; i < count; ++i) checkpoints.emplace_back(found[i], virDomainCheckpointFree);
-  return checkpoints;
+  return list_all(virDomainListAllCheckpoints, domain.get(), VIR_DOMAIN_CHECKPOINT_LIST_TOPOLOGICAL,
+                  virDomainCheckpointFree);
 }
 
 // A backup does not need the copy of the domain's XML that a checkpoint has.

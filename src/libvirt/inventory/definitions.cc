@@ -30,19 +30,6 @@ uint64_t stamp_of_file(const Path& file) {
   return status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec + status.st_ino;
 }
 
-using Snapshot = std::unique_ptr<virDomainSnapshot, int (*)(virDomainSnapshotPtr)>;
-
-std::vector<Snapshot> snapshots_of(const DomainHandle& domain) {  // parents first
-  virDomainSnapshotPtr* found = nullptr;
-  const int count =
-      check(virDomainListAllSnapshots(domain.get(), &found, VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL));
-  const auto array = own(found, free);
-  std::vector<Snapshot> snapshots;
-  snapshots.reserve(count);
-  for (int i = 0; i < count; ++i) snapshots.emplace_back(found[i], virDomainSnapshotFree);
-  return snapshots;
-}
-
 // A copy is a folder that is named for its content. So none is overwritten by another, and a
 // definition that is refused again and again does not fill the disk.
 Path keep(const std::string& uuid, const std::map<std::string, std::string>& files) {
@@ -141,7 +128,7 @@ std::string keep_copy(const DomainHandle& domain) {
         take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(), VIR_DOMAIN_CHECKPOINT_XML_SECURE));
   }
   size_t number = 0;
-  for (const Snapshot& snapshot : snapshots_of(domain)) {
+  for (const auto& snapshot : snapshots_of(domain)) {
     const bool is_current = check(virDomainSnapshotIsCurrent(snapshot.get(), 0)) != 0;
     files[fmt::format("snapshot-{:04}{}.xml", ++number, is_current ? "-current" : "")] =
         take(virDomainSnapshotGetXMLDesc(snapshot.get(), VIR_DOMAIN_SNAPSHOT_XML_SECURE));

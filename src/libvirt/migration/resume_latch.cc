@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <span>
-#include <thread>
 
 #include "libvirt/connection/status.h"
 
@@ -86,9 +85,7 @@ void ResumeLatch::end_inherited_job() const {
   if (!JobAnchor::end(uuid_) || !qemu_.is_alive()) return;
   Connection::shared(uri_).call("ending its job", uuid_, [uuid = uuid_](virConnectPtr to) {
     const DomainHandle domain = find_domain(to, uuid);
-    const Time deadline = now() + 2s;
-    while (domain && has_lasting_job(virDomainGetName(domain.get())) && now() < deadline)
-      std::this_thread::sleep_for(2ms);
+    if (domain) await_end_of_job(virDomainGetName(domain.get()), 2s);
   });
 }
 
@@ -123,13 +120,8 @@ void ResumeLatch::open_in_doubt(SourceJob* job) const {
 // them out. Only libvirt's record of it is removed. The file has each XML, parents first, after a
 // letter that says whether it is the current one.
 void ResumeLatch::set_snapshots_aside() const {
-  const auto work = [uuid = uuid_, file = snapshots_](virConnectPtr to) {
-    virDomainSnapshotPtr* listed = nullptr;
-    const size_t count = check(virDomainListAllSnapshots(get_domain(to, uuid).get(), &listed,
-                                                         VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL));
-    std::vector<std::shared_ptr<virDomainSnapshot>> snapshots;
-    for (auto* each : std::span(listed, count)) snapshots.emplace_back(each, virDomainSnapshotFree);
-    ::free(static_cast<void*>(listed));
+  const auto work = [file = snapshots_](const DomainHandle& domain) {
+    const auto snapshots = snapshots_of(domain);
     if (snapshots.empty()) return;
     std::string text = fs::exists(file) ? read_file(file) : "";
     for (const auto& each : snapshots) {
@@ -137,17 +129,16 @@ void ResumeLatch::set_snapshots_aside() const {
       text += take(virDomainSnapshotGetXMLDesc(each.get(), VIR_DOMAIN_SNAPSHOT_XML_SECURE)) + '\0';
     }
     replace_unsynced_file(file, text);
-    for (size_t i = count; i-- > 0;)
+    for (size_t i = snapshots.size(); i-- > 0;)
       check(virDomainSnapshotDelete(snapshots[i].get(), VIR_DOMAIN_SNAPSHOT_DELETE_METADATA_ONLY));
   };
-  Connection::shared(uri_).call("setting its snapshots aside", uuid_, work);
+  ask_domain(uri_, "setting its snapshots aside", uuid_, work);
 }
 
 // A record that libvirt refuses must not keep the guest paused.
 void ResumeLatch::put_snapshots_back() const {
   if (!fs::exists(snapshots_)) return;
-  const auto work = [uuid = uuid_, text = read_file(snapshots_)](virConnectPtr to) {
-    const DomainHandle domain = get_domain(to, uuid);
+  const auto work = [text = read_file(snapshots_)](const DomainHandle& domain) {
     for (const auto& part : absl::StrSplit(text, '\0', absl::SkipEmpty())) {
       const std::string xml(part.substr(1));
       const unsigned flags = VIR_DOMAIN_SNAPSHOT_CREATE_REDEFINE |
@@ -156,7 +147,7 @@ void ResumeLatch::put_snapshots_back() const {
     }
   };
   try {
-    Connection::shared(uri_).call("putting its snapshots back", uuid_, work);
+    ask_domain(uri_, "putting its snapshots back", uuid_, work);
     fs::remove(snapshots_);
   } catch (const Error& error) {
     if (error.kind() == Error::kUnknown) throw;
@@ -193,9 +184,7 @@ std::string ResumeLatch::ask(SourceJob* job, std::string json, std::shared_ptr<F
     return absl::StrContains(reply, R"("return")") ? "" : reply;
   };
   if (job != nullptr) return job->with_domain(kDoing, work);
-  return Connection::shared(uri_).call(kDoing, uuid_, [work, uuid = uuid_](virConnectPtr to) {
-    return work(get_domain(to, uuid).get());
-  });
+  return ask_domain(uri_, kDoing, uuid_, [work](const auto& domain) { return work(domain.get()); });
 }
 
 }  // namespace gangway::libvirt

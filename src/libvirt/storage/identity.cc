@@ -129,9 +129,7 @@ std::string volume_identity(virConnectPtr connection, pugi::xml_node source) {
   // A server on the host itself is another on each host.
   if (xml.select_node(fmt::format("pool/source/host[{}]", kIsOwnHost).c_str()))
     parts.insert(first_line("/proc/sys/kernel/random/boot_id"));
-  std::string text;
-  for (const std::string& part : parts) text += part + '\n';
-  return word_for(text);
+  return word_for(fmt::format("{}\n", fmt::join(parts, "\n")));
 }
 
 bool is_local_storage(std::string_view identity) { return identity.starts_with(kLocal); }

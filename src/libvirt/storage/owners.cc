@@ -51,7 +51,7 @@ std::vector<OwnedFile> files_at_risk(virConnectPtr connection, pugi::xml_node do
     if (!file.path.is_absolute() || ::stat(file.path.c_str(), &file.status) != 0) continue;
     if (!S_ISREG(file.status.st_mode) || file.status.st_uid == 0) continue;
     const bool is_nvram = !!file.element.select_node("ancestor-or-self::nvram");
-    if (is_nvram && is_local_storage(storage_identity(file.path).value_or(""))) continue;
+    if (is_nvram && is_on_local_storage(file.path)) continue;
     files.push_back(std::move(file));
   }
   return files;
@@ -164,6 +164,12 @@ void remove_own_backing_labels(virConnectPtr connection, pugi::xml_node domain) 
 
 // A thread of its own has the files open, since storage that hangs would never let it go.
 struct OwnerLock::Locker {
+  void release() {
+    const std::lock_guard lock(mutex);
+    is_wanted = false;
+    changed.notify_all();
+  }
+
   std::mutex mutex;
   std::condition_variable changed;
   bool has_locked = false;
@@ -220,11 +226,7 @@ void OwnerLock::hold(off_t byte, Duration how_long, bool gives_way) {
   locker_ = std::make_shared<Locker>();
   std::thread([locker = locker_, old, list = read_file(list_), byte, how_long, gives_way] {
     const std::vector<File> files = lock_and_put_back(list, byte);
-    if (old) {
-      const std::lock_guard lock(old->mutex);
-      old->is_wanted = false;
-      old->changed.notify_all();
-    }
+    if (old) old->release();
     std::unique_lock lock(locker->mutex);
     locker->has_locked = true;
     locker->changed.notify_all();
@@ -242,11 +244,7 @@ void OwnerLock::hold(off_t byte, Duration how_long, bool gives_way) {
 
 void OwnerLock::unlock() {
   const std::lock_guard guard(mutex_);
-  const std::shared_ptr<Locker> locker = std::exchange(locker_, nullptr);
-  if (!locker) return;
-  const std::lock_guard lock(locker->mutex);
-  locker->is_wanted = false;
-  locker->changed.notify_all();
+  if (locker_) std::exchange(locker_, nullptr)->release();
 }
 
 }  // namespace gangway::libvirt

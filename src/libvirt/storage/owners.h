@@ -6,7 +6,7 @@
 //
 // The arriving copy gets labels with which libvirt leaves those files alone. The source's copy runs
 // already, and cannot get them. So its libvirt is locked out while that copy is spare. The
-// lock is for where the mounts of shield.h cannot be made.
+// lock is for where the mounts of migration/read_only_mounts.h cannot be made.
 #pragma once
 
 #include <mutex>

@@ -9,4 +9,5 @@ A hook that refuses `stopped` and `release` is run, and its answer is ignored: t
 A tracer that never reaps QEMU keeps libvirt from seeing the process go. The command then failed, but only after 55 s, and because libvirtd had stopped answering its keepalives. That would put the moves of the host's other domains at risk, and the spare copy was dead all the same.
 **Why the guest is not ended instead.** The source's hook could note the destroy, and the destination could follow. But the command returns first, so that script would still find the guest running, and for as long as a daemon or the store is down. And the same command is the right one for an administrator who sees a paused copy of a guest that runs elsewhere; Gangway's own messages advise it for left-over copies. Nothing tells the two apart, and to cut a running guest's power for the second loses what it has in memory.
 Only libvirt can close this, by refusing to destroy a domain that it has handed over.
+**`virsh migrate` [has it too](../libvirts-own-faults.md).** Gangway gives the event `destroyed`, which names the host on which the guest runs.
 **The test.** `tests/defects/meanwhile/destroy_of_the_spare_copy_is_lost.py`

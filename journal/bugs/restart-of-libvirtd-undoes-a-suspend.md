@@ -8,6 +8,8 @@ Cause: meanwhile. State: partly fixed.
 If the watch, which looks every 50 ms, finds libvirtd dead, it asks QEMU itself, whose monitor is free then (`guest/libvirt/run_state.h`). QEMU says "paused" only after a `stop`, and the attempt knows whether it has asked for one.
 So a guest that nobody suspended is never left paused. libvirt's status file would not do: it gives QEMU's own stop the same reason. It costs at most 2 s in the abort, if libvirtd hangs or is back already.
 An independent tester then found that a libvirtd which gets SIGTERM resumes the guest itself before it ends. So the attempt also hears QEMU's `STOP` on the job's connection, which Perform reads all the time. The watch's connection would not do: libvirt's library drops what it has not read when a write fails. A stalled daemon finds the event too. It costs two calls of libvirt for each attempt.
-**What is left.** If the daemon dies as well, nothing tells of the suspend. Once QEMU may stop the guest by itself, a `STOP` proves nothing, and only the watch and the monitor count. QEMU also forgets the suspend once it begins to save the devices, which is [the pause](suspend-in-the-pause-is-lost.md).
+The watch now writes the suspend into the hold as soon as it sees it. So the next daemon makes it again too, and gives a `notice` event.
+**What is left.** If the daemon dies before its watch has looked, nothing tells of the suspend. Once QEMU may stop the guest by itself, a `STOP` proves nothing, and only the watch and the monitor count. QEMU also forgets the suspend once it begins to save the devices, which is [the pause](suspend-in-the-pause-is-lost.md).
+**`virsh migrate` [has it too](../libvirts-own-faults.md).** There any failure undoes a suspend from any time in the migration.
 **The test.** `tests/e2e/test_domain_events.py::test_a_suspend_in_the_last_rounds_outlasts_a_restart_of_libvirtd`, and `tests/defects/meanwhile/suspend_just_before_libvirtd_fails_is_undone.py`.
-Beside it, `suspend_just_before_libvirtd_stops_is_undone.py` and `suspend_is_undone_while_the_daemon_stalls.py`. For what is left, `suspend_is_undone_while_the_daemon_is_down.py`.
+`tests/e2e/test_domain_late_commands.py` kills the daemon. See also `suspend_just_before_libvirtd_stops_is_undone.py` and `suspend_is_undone_while_the_daemon_stalls.py`. For what is left, `suspend_is_undone_while_the_daemon_is_down.py`.

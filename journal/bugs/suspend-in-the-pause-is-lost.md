@@ -13,5 +13,6 @@ libvirtd's own log was tried next, from outside the daemon: `virt-admin` set the
 It is not used. It changes the site's logging in each move, and a daemon that dies leaves that so. A file then grows without a bound (12 KB in each of those runs), and a pipe would hang libvirtd while the daemon is stalled.
 **Why seeing it is not enough.** In the move without the command, the job lasted 0.5 s. In another, about 0.3 s of it came after the guest had resumed at its destination. A command in that part reports success while the guest runs and writes elsewhere, whatever Gangway does afterwards.
 Keeping libvirt's ordinary job busy would make the command wait, but Perform and the end of the copy each need that job, and a waiting command may get it first. Only libvirt can close this, by refusing a suspend of a domain that a migration has paused.
-`virsh migrate` has the same window. A suspension before the pause [is kept](suspended-domain-is-resumed.md).
+A suspension before the pause [is kept](suspended-domain-is-resumed.md).
+**`virsh migrate` [has it too](../libvirts-own-faults.md).** There is no event, since libvirt shows nothing.
 **The test.** `tests/defects/meanwhile/suspend_in_the_pause_is_lost.py`

@@ -56,6 +56,11 @@ class Vmm {
   virtual void keep_paused() {}             // pauses it again if need be, and keeps others out
   virtual void leave_to_administrator() {}  // lets others resume it, though it is still held
 
+  // Whether others could change its paused copy for a while. It does not block, nor does the next.
+  virtual bool was_open_to_commands() { return false; }
+  // Whether resume() has made a suspend again that libvirt had undone, since the last such call.
+  virtual bool has_suspended_again() { return false; }
+
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
   // For a dry run: that, or what each attempt would fail on if the guest were moved now.

@@ -186,6 +186,12 @@ Task<> Settler::end_spare_copy() {
   co_await try_await(parts_.libvirt.run(keep), kept);
   instance_->vmm().set_undefines(!kept.empty());
   co_await parts_.guests.destroy(instance_);
+  if (instance_->vmm().was_open_to_commands()) {
+    parts_.notices.add(name_, "notice",
+                       fmt::format("its paused copy here took commands for a while, as after a "
+                                   "restart of libvirtd. If you gave one then, give it again on {}",
+                                   record_->owner()));
+  }
   const DomainHost::State after = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.state_of(domain_, directory_); });
   if (!after.is_defined) tell_undefined(kept, was_edited);
@@ -236,6 +242,11 @@ Task<> Settler::release(bool start) {
     const bool runs = has_won ? facts_.process != Process::kNone
                               : record_->state() == proto::GuestRecord::RUNNING;
     if (has_won && runs && instance_) {
+      if (instance_->vmm().has_suspended_again()) {
+        parts_.notices.add(name_, "notice",
+                           "it was suspended during its move, and libvirt let it run when that "
+                           "failed. It has been suspended again; `virsh resume` ends that");
+      }
       instance_->note_running();
       co_await move::report_outlasting_pause(parts_.ledger.unfenced(), *instance_, directory_);
     }

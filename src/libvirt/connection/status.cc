@@ -35,6 +35,10 @@ void await_end_of_job(const std::string& name, Duration limit) {
     std::this_thread::sleep_for(2ms);
 }
 
+bool is_paused_without_job(const std::string& name) {
+  return !!read_status(name).select_node("domstatus[@state='paused'][not(job[@async!='none'])]");
+}
+
 bool is_arriving(const std::string& name) {
   const std::string job = lasting_job_of(name);
   return job == "migration in" || job == "start";

@@ -20,6 +20,7 @@ pugi::xml_document read_status(const std::string& name);
 std::string lasting_job_of(const std::string& name);
 inline bool has_lasting_job(const std::string& name) { return !lasting_job_of(name).empty(); }
 void await_end_of_job(const std::string& name, Duration limit);
+bool is_paused_without_job(const std::string& name);
 
 // Whether anybody is starting the domain, or migrating it to this host.
 bool is_arriving(const std::string& name);

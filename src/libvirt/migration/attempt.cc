@@ -40,8 +40,10 @@ bool has_only_stopped(const QemuEvents::Seen& seen) {
 
 }  // namespace
 
-Attempt::Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images)
+Attempt::Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images,
+                 Hold hold)
     : images_(images),
+      hold_(std::move(hold)),
       events_(Connection(uri), uuid, kEvents),
       job_(std::make_shared<SourceJob>(uri, uuid)),
       at_begin_(events_.look().state),
@@ -113,12 +115,21 @@ bool Attempt::check() {
   if (change.empty()) {
     if (at_begin_.state != VIR_DOMAIN_RUNNING) return false;
     const bool is_suspended = is_paused_by_others(seen);
-    if (is_sure && !was_seen_suspended_.exchange(is_suspended) && is_suspended)
-      spdlog::info("a domain has been suspended during its move");
+    if (is_sure && !was_seen_suspended_.exchange(is_suspended) && is_suspended) note_suspend();
     return !is_suspended;
   }
   cancel();
   throw Error(Error::kConflict, "{}", change);
+}
+
+// From allow_stop() on, the hold is the caller's to write.
+void Attempt::note_suspend() {
+  const std::lock_guard lock(mutex_);
+  if (is_watched_ && !may_stop_) {
+    hold_.begin_owing_a_suspend();
+    has_noted_suspend_ = true;
+  }
+  spdlog::info("a domain has been suspended during its move");
 }
 
 std::string Attempt::describe_change(const Seen& seen) {
@@ -177,11 +188,19 @@ bool Attempt::stays_stopped(const Seen& seen) const {
          is_paused_by_others(seen);
 }
 
-// libvirt resumes a domain that was running at Begin, whoever has paused it since.
 bool Attempt::cancel() {
-  const std::lock_guard lock(ending_);
+  const std::lock_guard ending(ending_);
   if (has_ended_) return stays_paused_;
   is_watched_ = false;
+  const bool stays_paused = end_and_keep_pause();
+  const std::lock_guard lock(mutex_);
+  if (has_noted_suspend_ && !owes_a_suspend_)
+    may_stop_ ? hold_.begin(/*was_running=*/false) : hold_.end();
+  return stays_paused;
+}
+
+// libvirt resumes a domain that was running at Begin, whoever has paused it since.
+bool Attempt::end_and_keep_pause() {
   if (!images_.put_back(/*is_saving=*/true) && can_stay_paused() && !images_.put_back())
     return has_ended_ = stays_paused_ = true;
   // If libvirtd fails, what the watch saw last is all that is known.

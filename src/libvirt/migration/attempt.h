@@ -1,6 +1,7 @@
 #pragma once
 
 #include "libvirt/connection/qemu_events.h"
+#include "libvirt/migration/hold.h"
 #include "libvirt/migration/image_links.h"
 #include "libvirt/migration/state_saver.h"
 
@@ -10,12 +11,14 @@ namespace gangway::libvirt {
 //
 // libvirt can do nothing for a domain while it has that job, and gives up after 30 s: a reboot then
 // ends with the domain killed. Nor does anything that it meant to do follow the guest. So whatever
-// happens to the domain, other than a suspend, cancels the job at once and fails the move.
+// happens to the domain, other than a suspend, cancels the job at once and fails the move. A
+// suspend is noted in the Hold as soon as it is seen, since libvirt undoes it if this daemon dies.
 //
 // Any thread may call. Every call blocks for a bounded time, and throws Error.
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
-  Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images);  // Begin
+  // Begin.
+  Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images, Hold hold);
   // Starts Perform, as StateSaver does, and the watch. Once, before the calls below.
   void start(const Path& directory, uint64_t memory_bytes, const std::string& prepared_cookie);
 
@@ -43,14 +46,17 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   Seen look();
   bool has_heard_of_a_suspend();
+  void note_suspend();
   std::string describe_change(const Seen& seen);
   bool is_paused_by_others(const Seen& seen) const;
   bool stays_stopped(const Seen& seen) const;
   bool can_stay_paused();
+  bool end_and_keep_pause();
   void end_job();
   void finish_restart();
 
   const ImageLinks images_;
+  const Hold hold_;
   QemuEvents events_;  // before Begin, so that none is missed
   const std::shared_ptr<SourceJob> job_;
   const DomainState at_begin_;
@@ -71,6 +77,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost.
   std::optional<QemuEvents> stops_;
   size_t heard_before_it_ran_ = 0;  // of those events; the guest has been seen to run since
+  bool has_noted_suspend_ = false;  // in `hold_`
   std::string change_;
   std::string saved_run_state_;  // as StreamFilter::run_state()
 };

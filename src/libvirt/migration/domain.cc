@@ -166,7 +166,7 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
       memory_(process, find_large_blocks(process), settings.track_writes),
       images_(notes_, domain_, process),
       outgoing_(settings.libvirt_uri, domain_, memory_, with_annex_, directory, images_),
-      idle_job_(settings.libvirt_uri, uuid_, process) {
+      idle_job_(settings.libvirt_uri, uuid_, domain_.name(), process) {
   outgoing_.on_saved = [this] { idle_job_.keep(now() + kLongerThanAHandover); };
   outgoing_.on_cancel = [this] { idle_job_.release(); };
   if (hold_.exists() && outgoing_.has_begun()) left_held_at_ = hold_.began_at();
@@ -190,6 +190,7 @@ void Domain::resume() {
   if (hold_.was_running()) change("resuming a domain", resume);
   if (hold_.owes_a_suspend()) {
     change("suspending a domain again", std::bind_front(suspend_after_job, domain_.name()));
+    has_suspended_again_ = true;
   }
   if (!hold_.was_running() && images_.put_back()) try_to_activate_disks();
   settle_images();
@@ -363,6 +364,7 @@ void Domain::destroy() {
 }
 
 void Domain::confirm() {
+  if (is_paused_without_job(domain_.name())) had_lost_job_ = true;
   if (!idle_job_.stop_domain(undefines_)) outgoing_.confirm(undefines_);
 }
 

@@ -45,6 +45,8 @@ class Domain final : public guest::Vmm {
   void stay_suspended() override;
   void keep_paused() override;
   void leave_to_administrator() override;
+  bool was_open_to_commands() override { return had_lost_job_ || idle_job_.has_found_gap(); }
+  bool has_suspended_again() override { return has_suspended_again_.exchange(false); }
 
   std::string why_unmovable() override;
   std::string foresee_refusal() override;
@@ -81,6 +83,8 @@ class Domain final : public guest::Vmm {
   const ImageLinks images_;
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;
+  std::atomic<bool> had_lost_job_ = false;  // when it was ended
+  std::atomic<bool> has_suspended_again_ = false;
   bool has_tried_latch_ = false;  // in keep_paused()
   // If an earlier daemon left it held, and the guest may have run since.
   std::optional<std::filesystem::file_time_type> left_held_at_;

@@ -21,7 +21,7 @@ class Hold {
   auto began_at() const { return std::filesystem::last_write_time(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning || is_quiet_stop(); }
   bool is_quiet_stop() const { return read_file(file_) == kQuietStop; }
-  bool owes_a_suspend() const { return read_file(file_) == kOwesSuspend; }
+  bool owes_a_suspend() const { return exists() && read_file(file_) == kOwesSuspend; }
 
  private:
   static constexpr std::string_view kWasRunning = "running";

@@ -4,11 +4,15 @@
 
 #include <utility>
 
+#include "libvirt/connection/status.h"
 #include "libvirt/migration/resume_latch.h"
 
 namespace gangway::libvirt {
 
-constexpr Duration kLookInterval = 1s;
+// libvirt's status file is cheap to read, and shows the end of a job. libvirtd is asked too, since
+// the file is out of date while that is down, or cannot write it.
+constexpr Duration kLookInterval = 10ms;
+constexpr Duration kAskInterval = 1s;
 
 void IdleJob::keep(Time from) {
   const std::lock_guard lock(mutex_);
@@ -21,12 +25,17 @@ void IdleJob::keep(Time from) {
 
 void IdleJob::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
+  Duration interval = kLookInterval;
   while (changed_.wait(lock, stop, [&] { return next_look_.has_value(); })) {
     const Time due = *next_look_;
-    if (changed_.wait_until(lock, stop, due, [&] { return next_look_ != due; })) continue;
+    const Time look = std::min(due, now() + interval);
+    if (changed_.wait_until(lock, stop, look, [&] { return next_look_ != due; })) continue;
     if (stop.stop_requested()) return;
+    const bool is_open = is_paused_without_job(name_);
+    interval = is_open ? std::min(2 * interval, kAskInterval) : kLookInterval;  // Begin may fail
+    if (!is_open && now() < due) continue;
     take_job();
-    next_look_ = now() + kLookInterval;
+    next_look_ = now() + kAskInterval;
   }
 }
 
@@ -40,6 +49,7 @@ void IdleJob::take_job() {
   };
   try {
     if (!Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept)) return;
+    has_found_gap_ = true;
     job_ = std::make_unique<SourceJob>(uri_, uuid_, SourceJob::For::kKeeping);
     // A copy without a latch may be the guest, which others must be able to resume.
     if (ResumeLatch::find(qemu_)) job_->outlast_daemon(qemu_);
@@ -56,6 +66,7 @@ void IdleJob::release() {
     // The job ends with its connection.
     spdlog::warn("{}: uuid={}", error.what(), uuid_);
   }
+  has_found_gap_ = false;
 }
 
 bool IdleJob::stop_domain(bool undefine) {

@@ -181,7 +181,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
   const std::lock_guard beginning(beginning_);
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
-  auto begun = begin_job<Attempt>(images_);
+  auto begun = begin_job<Attempt>(images_, hold_);
   const std::string xml = begun->job().xml();
   try {
     const std::string reason = hardware_of(xml) != offered_xml_
@@ -263,8 +263,9 @@ std::optional<Time> Outgoing::approach_pause(Time deadline) {
   }
   if (!is_approaching_.exchange(true)) {
     if (is_late) current->allow_stop();
-    hold_.begin(current->check());
+    const bool is_running = current->check();
     current->allow_stop();
+    if (!hold_.owes_a_suspend()) hold_.begin(is_running);
     approach_ends_ = now() + kMinApproachLimit + 1s * (memory_.pages() * kPageSize / kSlowestPass);
   }
   if (now() > approach_ends_) throw Error(Error::kFailed, "QEMU did not come to its pause");
@@ -297,7 +298,8 @@ std::string Outgoing::save_device_state() {
   StateSaver::State saved = current->finish();
   const bool was_running = current->check();
   current->end_watch();
-  if (was_running != hold_.was_running()) hold_.begin(was_running);
+  // Perform has returned, so libvirt no longer undoes a suspend by itself, and none is owed.
+  if (!was_running || !hold_.was_running()) hold_.begin(was_running);
   // The stream of a nearly empty guest can be over before its socket has been narrowed.
   if (!saved.was_held && has_channels(offered_xml_)) {
     throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");

@@ -1,0 +1,66 @@
+"""Commands that libvirt loses near a handover. test_virsh_migrate.py has them without Gangway."""
+
+import pytest
+from domains import Fleet
+from harness import needs_root, wait_for
+from last_rounds import Guest, in_last_rounds, patient_fleet
+from test_domain_arrivals import SOURCE, handed_over, start
+from test_virsh_migrate import restart_libvirtd
+from virt import Copy, holders, move_files
+
+pytestmark = [needs_root, pytest.mark.long]
+
+RUNNING = Copy("running", True, False)
+
+
+def told(lab, words):
+    return [event["text"] for event in lab.events("web") if words in event["text"]]
+
+
+@pytest.mark.parametrize(
+    "meanwhile", ["nothing", "destroy", "libvirtd restarts", "both restart", "gangwayd restarts"]
+)
+def test_an_event_tells_what_may_have_reached_only_the_spare_copy(lab, meanwhile):
+    fleet = Fleet(lab)
+    domain = start(lab, fleet, "web")
+    drain, _, destination = handed_over(lab, "web")
+    first = wait_for(lambda: holders(lab))
+    loses_job = meanwhile in ("libvirtd restarts", "both restart")
+    if meanwhile == "destroy":
+        domain.destroy()
+    if meanwhile in ("both restart", "gangwayd restarts"):
+        lab.command("strike", "kill", SOURCE)
+    if loses_job:
+        restart_libvirtd(fleet)
+    if meanwhile == "libvirtd restarts":
+        wait_for(lambda: holders(lab) - first)
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.wait_until_at_rest("web", RUNNING) == destination
+    wait_for(lambda: told(lab, "it has left this host"))  # the source's last
+    assert len(told(lab, f"give it again on {destination}")) == loses_job
+    assert len(told(lab, "has not stopped the guest")) == (meanwhile == "destroy")
+
+
+@pytest.mark.parametrize("libvirtd", ["stays", "restarts"])
+def test_a_suspend_in_the_last_rounds_outlasts_the_daemon(lab, libvirtd):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "web")
+    with in_last_rounds(lab, guest) as (drain, _):
+        guest.domain.suspend()
+        wait_for(lambda: "suspended during its move" in fleet.log(SOURCE))
+        lab.command("strike", "kill", SOURCE)
+        if libvirtd == "restarts":
+            restart_libvirtd(fleet)
+        wait_for(lambda: fleet.copy(SOURCE, "web") == RUNNING)
+    wait_for(lambda: not lab.vms()["web"]["destination"])
+    lab.gangway("drains", "cancel")
+    lab.command("undo", "kill")
+    drain.wait(300)
+    wait_for(lambda: not move_files(lab))
+    assert guest.states() == {"r01": "paused"}
+    wait_for(lambda: told(lab, "suspended again"))
+
+    fleet.domain(SOURCE, "web").resume()
+    fleet.drain("r01")
+    assert guest.states() == {"r02": "running"}

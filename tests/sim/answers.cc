@@ -1,6 +1,7 @@
 #include "sim/answers.h"
 
 #include "sim/cluster.h"
+#include "sim/domain_audit.h"
 #include "sim/fakes/guests.h"
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
@@ -36,8 +37,10 @@ std::vector<Fact> find_facts() {
   }
   for (const auto& [uuid, domain] : domains()) {
     Fact& fact = facts.emplace_back(uuid);
+    // Its move may have left it shut off at the other end, while this copy waits for its daemon.
+    const bool may_be_spare = domain.qemu->hold && !record_of_domain(uuid);
     fact.is_due = domain.wish == Domain::Wish::kRunning && !domain.is_untraceable &&
-                  (domain.qemu->alive || !domain.may_be_off);
+                  ((domain.qemu->alive && !may_be_spare) || !domain.may_be_off);
     for (const Qemu& qemu : qemus()) {
       if (qemu.uuid != uuid || !qemu.alive) continue;
       if (qemu.running) fact.runs_on.insert(qemu.machine->name);

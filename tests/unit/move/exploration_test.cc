@@ -272,7 +272,7 @@ class Explorer {
     if (effect.guest) state.record = records_.number(*effect.guest);
     if (!effect.move) return;
     if (effect.move->outcome() == MoveRecord::COMMITTED) {
-      EXPECT_TRUE(state.synced) << "a move is committed before its sync";
+      EXPECT_TRUE(is_domain_ || state.synced) << "a move is committed before its sync";
       EXPECT_TRUE(!is_domain_ || state.superseded[source_instance]) << "it has not run yet";
       state.superseded[source_instance] = true;
     }

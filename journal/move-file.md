@@ -56,4 +56,5 @@ explain that, the domain stays paused and an event says so. That costs one readi
 
 - A host that cannot sync a file beside libvirt's definitions cannot be drained.
 - Only the hook keeps a source that reboots from starting the domain. Each move checks that the hook is in place.
-- The destination sets autostart after the commit. A `virsh autostart --disable` there, in the moment between the resume and that, changes nothing.
+- libvirt sets no autostart during an incoming job, so the destination does it just after the resume. A `virsh autostart --disable` there before that is undone,
+  as is one before a death of that daemon that precedes its report. At first we set it after the commit, which a lost store delays without limit.

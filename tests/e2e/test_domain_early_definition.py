@@ -7,10 +7,10 @@ import libvirt
 import pytest
 from domains import Fleet, disk
 from harness import needs_root, wait_for
-from test_domain_arrivals import SOURCE, boots, start
+from test_domain_arrivals import SOURCE, boots, drain_held, start
 from test_domain_unsettled import DESTINATIONS, arrive_without_a_daemon, start_when_settled
 from test_held_copies import empty_run_dir
-from virt import Copy, qemu_processes
+from virt import Copy, move_files, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -114,3 +114,16 @@ def test_an_edit_before_the_commit_stands(lab, stops):
     assert drain.wait(300) == 0
     assert list(fleet.copies("db")) == [host]
     assert top_of(domain, INACTIVE) == base
+
+
+def test_autostart_that_is_switched_off_before_the_commit_stays_off(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with drain_held(lab, "web", "resumed") as (drain, _, host):
+        lab.command("strike", "pause", "store-quorum")
+    wait_for(lambda: fleet.copy(host, "web") == Copy("running", True, True))
+    fleet.domain(host, "web").setAutostart(False)
+    lab.command("undo", "pause")
+    assert drain.wait(300) == 0
+    wait_for(lambda: not move_files(lab))
+    assert fleet.copies("web") == {host: Copy("running", True, False)}

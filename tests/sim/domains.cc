@@ -177,11 +177,9 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     domain.wish = qemu.running ? Wish::kSuspended : Wish::kRunning;
     qemu.running ? static_cast<void>(qemu.running = false) : run_domain(qemu);
   } else if (action == 2) {
-    // A destination has no autostart until it has settled, so nobody can switch it off there.
+    // Before the commit, a fault of the destination may undo such a change.
     const auto record = record_of_domain(uuid);
-    const bool keeps_autostart =
-        (record && record->has_uncommitted()) ||
-        (is_moving && libvirt.definitions[uuid].autostart != domain.definition.autostart);
+    const bool keeps_autostart = record && record->has_uncommitted();
     if (!keeps_autostart) domain.definition.autostart = !domain.managed && world().one_in(2);
     libvirt.define(
         uuid, {++domain.definition.version, keeps_autostart ? libvirt.definitions[uuid].autostart

@@ -127,6 +127,11 @@ Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
 }
 
+Task<> DomainMoves::give_autostart(std::string uuid) {
+  Settler settler(parts_, parts_.files.all().at(uuid));
+  co_await settler.give_autostart();
+}
+
 Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted) {
   const proto::LibvirtDomain& domain = adopted->definition().libvirt();
   const Path directory = parts_.guests.directory_of(adopted->instance());

@@ -8,26 +8,29 @@ using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
 
+bool lacks_autostart(const MoveFacts& facts) {
+  return !facts.is_source && facts.is_defined && facts.wants_autostart && !facts.autostart;
+}
+
 // The source keeps its copy and its definition until the destination has said one of three things.
 // A domain that may have run stays at the destination, even after a reboot. All that is needed to
 // start it was synced there before the handover, and may have been changed there since.
 MoveStep after_handover(const MoveFacts& facts) {
   if (facts.is_source) return kKeepSpare;
   if (facts.process == kArriving) return kEndProcess;
-  if (facts.process == kFree) return kReportResumed;
   if (facts.process == kHeldButRuns) return kResume;
   if (facts.process == kHeld) return facts.arrival == kNeverRan ? kEndProcess : kResume;
-  if (facts.has_rebooted) return kReportDied;
-  if (facts.arrival == kNeverRan) return kReportNeverRan;
-  return facts.arrival == kRan ? kReportResumed : kReportDied;
+  const bool is_gone = facts.process == kNone;
+  if (is_gone && !facts.has_rebooted && facts.arrival == kNeverRan) return kReportNeverRan;
+  if (lacks_autostart(facts)) return kRestoreAutostart;
+  return !is_gone || (!facts.has_rebooted && facts.arrival == kRan) ? kReportResumed : kReportDied;
 }
 
 MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kArriving && !facts.is_source) return kEndProcess;
   if (facts.process == kHeld) return facts.verdict == Verdict::kWon ? kResume : kEndProcess;
   if (facts.process == kHeldButRuns) return kResume;
-  if (!facts.is_source && facts.is_defined && facts.wants_autostart && !facts.autostart)
-    return kRestoreAutostart;
+  if (lacks_autostart(facts)) return kRestoreAutostart;
   const bool missed_autostart = facts.has_rebooted && facts.autostart && facts.process == kNone;
   return missed_autostart ? kReleaseAndStart : kRelease;
 }

@@ -9,8 +9,8 @@ namespace gangway::agent {
 struct MoveFacts {
   // From the move file.
   bool is_source = false;
-  bool has_rebooted = false;  // since the file was written
-  bool wants_autostart = false;
+  bool has_rebooted = false;     // since the file was written
+  bool wants_autostart = false;  // the domain had it, and may not have been given it here yet
 
   // From the ledger.
   ledger::Verdict verdict = ledger::Verdict::kUnknown;

@@ -30,7 +30,6 @@ Task<> Settler::gather_facts() {
   const ledger::Self& self = parts_.ledger.self();
   facts_ = {.is_source = file_.source() == self.host,
             .has_rebooted = file_.boot_id() != self.boot_id,
-            .wants_autostart = file_.saved().autostart(),
             .verdict = ledger::verdict_of(record_, self.host, move_)};
   // These need nothing of libvirtd, which may be down.
   if (facts_.verdict == Verdict::kUnknown || facts_.verdict == Verdict::kOpen) co_return;
@@ -62,15 +61,27 @@ Task<> Settler::gather_facts() {
   if (instance_ && instance_->has_run_here()) facts_.arrival = MoveFacts::Arrival::kRan;
   facts_.is_defined = state.is_defined;
   facts_.autostart = state.autostart;
+  // It is given before the arrival is reported, and may have been switched off since.
+  const bool may_be_unreported =
+      record_->uncommitted().awaits_arrival() || facts_.verdict == Verdict::kWonShutOff;
+  facts_.wants_autostart =
+      file_.saved().autostart() && may_be_unreported && !parts_.autostart_given.contains(move_);
+}
 
-  if (facts_.is_source || !facts_.wants_autostart || record_->owner() != self.host ||
-      facts_.verdict == Verdict::kHandedOver || facts_.process == Process::kArriving) {
-    co_return;
-  }
-  // Another host has chosen that size, and libvirt would start it without looking at the room.
-  const uint64_t bytes = co_await parts_.libvirt.run(
-      [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
-  facts_.wants_autostart = bytes <= file_.guest().memory_bytes() + parts_.guests.room();
+Task<> Settler::give_autostart() {
+  if (!file_.saved().autostart()) co_return;
+  // Another host has chosen its size, and libvirt would start it without looking at the room.
+  const uint64_t room = file_.guest().memory_bytes() + parts_.guests.room();
+  const bool fits = co_await parts_.libvirt.run([&](DomainHost& host) {
+    if (host.memory_of_next_boot(domain_.uuid()) > room) return false;
+    host.set_autostart(domain_.uuid(), true);
+    return true;
+  });
+  parts_.autostart_given.insert(move_);
+  if (fits) co_return;
+  parts_.notices.add(name_, "kept",
+                     "it has no autostart now, since its next boot would take more memory than "
+                     "this host has left");
 }
 
 // For a held copy that has ended. destroy() keeps libvirt from taking the guest's disks.
@@ -93,8 +104,7 @@ Task<> Settler::take(MoveStep step) {
     case kEndProcess:
       co_return co_await end_process();
     case kRestoreAutostart:
-      co_return co_await libvirt.run(
-          [&](DomainHost& host) { host.set_autostart(domain_.uuid(), true); });
+      co_return co_await give_autostart();
     case kUndefine:
       co_return co_await undefine();
     case kAbort:
@@ -253,11 +263,6 @@ Task<> Settler::release(bool start) {
     const std::string host = runs ? record_->owner() : "";
     co_await parts_.hooks.after_move(file_, host);
   }
-  if (has_won && file_.saved().autostart() && !facts_.wants_autostart) {
-    parts_.notices.add(name_, "kept",
-                       "it has no autostart now, since its next boot would take more memory than "
-                       "this host has left");
-  }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)
     co_await parts_.libvirt.run([&](DomainHost& host) { host.tidy_disks(domain_); });
   const bool is_down = facts_.process == Process::kNone && facts_.is_defined && !start;
@@ -268,6 +273,7 @@ Task<> Settler::release(bool start) {
                                    file_.destination()));
   }
   co_await parts_.files.remove(domain_.uuid());
+  parts_.autostart_given.erase(move_);
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {
     spdlog::info("starting it, as libvirt would have at boot: guest={}", name_);

@@ -16,6 +16,7 @@ struct DomainParts {
   MoveHooks hooks;
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
+  std::set<MoveId> autostart_given;  // the unsettled arrivals for which this daemon has done that
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only
@@ -28,6 +29,9 @@ class Settler {
   // Returns false if the move waits for its other end. Throws Error::kCorrupt if it waits for an
   // administrator.
   Task<bool> settle();
+  // One of those steps. A running move takes it as soon as the domain has resumed, and asks no
+  // store first. Until then `virsh autostart --disable` would succeed, and be undone.
+  Task<> give_autostart();
 
  private:
   using Report = proto::ChangeGuest::Report;

@@ -107,7 +107,8 @@ TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
     return has_won(in) && in.has_rebooted && in.autostart && in.process == kNone;
   });
   expect_only_if({kRestoreAutostart}, [](const MoveFacts& in) {
-    return has_won(in) && !in.is_source && in.wants_autostart;
+    return (has_won(in) || in.verdict == Verdict::kHandedOver) && !in.is_source &&
+           in.wants_autostart;
   });
 }
 
@@ -137,7 +138,10 @@ TEST(NextStep, LetsTheSourceHaveItBackOnlyOnceItsCopyHereIsGone) {
                  [](const MoveFacts& in) { return in.arrival == kNeverRan && !in.has_rebooted; });
 }
 
-TEST(NextStep, ReportsAnArrivalOnlyIfItHasRun) {
+TEST(NextStep, ReportsAnArrivalOnlyIfItHasRunAndHasItsAutostart) {
+  expect_only_if({kReportResumed, kReportDied}, [](const MoveFacts& in) {
+    return in.autostart || !in.wants_autostart || !in.is_defined;
+  });
   expect_only_if({kReportResumed}, [](const MoveFacts& in) {
     return !in.is_source && (in.process == kFree || (in.arrival == kRan && !in.has_rebooted));
   });

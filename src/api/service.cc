@@ -9,7 +9,7 @@
 #include "control/doctor/checkup.h"
 #include "control/doctor/trial.h"
 #include "control/reconciler.h"
-#include "page/compression.h"
+#include "control/requests/saved_domains.h"
 
 namespace gangway::api {
 namespace {
@@ -46,12 +46,8 @@ void require_administrator(const Request& request, std::string_view what) {
 }
 
 VmDefinition unpack(const proto::SavedDomain& saved) {
-  constexpr size_t kMaxXmlBytes = kMiB;
-  if (saved.xml_bytes() > kMaxXmlBytes)
-    throw Error(Error::kCorrupt, "a domain's XML cannot have {} bytes", saved.xml_bytes());
-  const Buffer xml = page::decompress(Buffer::copy_of(as_bytes(saved.xml())), saved.xml_bytes());
   VmDefinition definition;
-  definition.set_xml(std::string(as_text(xml.span())));
+  definition.set_xml(control::xml_of(saved));
   definition.set_saved_unix_ms(saved.saved_unix_ms());
   definition.set_saved_by(saved.author());
   return definition;

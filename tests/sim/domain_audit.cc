@@ -1,5 +1,6 @@
 #include "sim/domain_audit.h"
 
+#include "ledger/rules/domains.h"
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 
@@ -55,7 +56,8 @@ void check_write(const std::string& key, const std::string& before, const std::s
   if (move.outcome() != MoveRecord::COMMITTED) return;
   const std::string& uuid = move.domain().definition().libvirt().uuid();
   require(!libvirtd(machine_named(move.destination())).unsynced.contains(uuid) &&
-              the_store().entries.contains("~/domains/" + move.guest()),
+              the_store().entries.contains(
+                  "~/domains/" + ledger::unique_name(move.domain().definition().libvirt())),
           "promise 4: {} is committed before it is saved", move.guest());
 }
 

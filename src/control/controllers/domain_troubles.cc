@@ -13,10 +13,19 @@ namespace {
 constexpr Duration kStepInterval = 1s;
 constexpr int kMaxStranded = 500;  // in one answer about a drain
 
+// A domain that no host lists has no claim to its name, and another guest may have taken it.
+void give_way_to_namesake(const Records& records, proto::GuestDefinition& domain) {
+  const proto::GuestRecord* other = records.guest(domain.name());
+  if (other != nullptr && other->definition().libvirt().uuid() != domain.libvirt().uuid())
+    domain.set_name(ledger::unique_name(domain.libvirt()));
+}
+
 Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move) {
   const std::string& keeper = move.domain().keeper();
   const std::string& other = keeper == move.source() ? move.destination() : move.source();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
+  give_way_to_namesake(cluster.records, trouble.domain);
+  const std::string name = trouble.domain.name();
   trouble.is_down = cluster.fencing.is_known_off(keeper);
   trouble.awaits_upgrade = ledger::is_of_upgrade(move);
   trouble.can_settle = move.domain().source_is_fenced() && !trouble.awaits_upgrade;
@@ -26,14 +35,14 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
     trouble.text += fmt::format(
         "; to run it elsewhere, confirm {0} off, define it there from `gangway vm definition {1}`, "
         "and run `gangway vm settle {1} --on HOST`",
-        keeper, move.guest());
+        keeper, name);
     return trouble;
   }
   if (!trouble.can_settle) {
     trouble.text = fmt::format(
         "{0} has it, and fell silent as its move began or ended; if {0} is gone for good, define "
         "it elsewhere from `gangway vm definition {1}`",
-        keeper, move.guest());
+        keeper, name);
     return trouble;
   }
   trouble.text =
@@ -41,11 +50,11 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
           ? fmt::format(
                 "it went down with {0} in its move; if {0} will not return soon, run `gangway vm "
                 "settle {1} --on {2}`",
-                keeper, move.guest(), other)
+                keeper, name, other)
           : fmt::format(
                 "{0} has it, and fell silent in its move; if {0} has lost power, run `gangway host "
                 "confirm-off {0} && gangway vm settle {1} --on {2}`",
-                keeper, move.guest(), other);
+                keeper, name, other);
   return trouble;
 }
 
@@ -83,12 +92,12 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
   }
   for (const std::string& host : records.unsettled_hosts()) {
     if (!cluster.racks.unreachable(host) || records.rack_of(host).empty()) continue;
-    std::map<std::string, const proto::MoveRecord*> latest;  // by guest
+    std::map<std::string, const proto::MoveRecord*> latest;  // by UUID
     for (const proto::MoveRecord* move : records.unsettled_on(host)) {
-      const proto::MoveRecord*& known = latest[move->guest()];
+      const proto::MoveRecord*& known = latest[move->domain().definition().libvirt().uuid()];
       if (known == nullptr || known->decided_unix_ms() < move->decided_unix_ms()) known = move;
     }
-    for (const auto& [guest, move] : latest) {
+    for (const auto& [uuid, move] : latest) {
       if (ledger::is_trial(move->domain().definition())) continue;  // nobody wants it back
       if (move->domain().keeper() == host && !is_elsewhere(cluster, *move))
         troubles.push_back(with_lost_keeper(cluster, *move));
@@ -135,6 +144,8 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster) {
       Trouble trouble{.host = host, .is_down = !listing.has_process_of(fence.uuid())};
       trouble.domain.set_name(fence.guest());
       trouble.domain.mutable_libvirt()->set_uuid(fence.uuid());
+      trouble.domain.mutable_libvirt()->set_name(value_at(listing.domains, fence.uuid()).name);
+      if (fence.move() != 0) give_way_to_namesake(cluster.records, trouble.domain);
       trouble.text =
           fence.move() == 0
               ? fmt::format("{} cannot read its move file, and so will not start it; see its log",
@@ -152,7 +163,13 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster) {
 std::map<std::string, Trouble> find_troubles(const ClusterView& cluster) {
   std::map<std::string, Trouble> troubles;
   for (const auto find : {find_fenced, find_stranded}) {
-    for (const Trouble& trouble : find(cluster)) troubles[trouble.domain.name()] = trouble;
+    for (Trouble& trouble : find(cluster)) {
+      const proto::LibvirtDomain& domain = trouble.domain.libvirt();
+      const auto other = troubles.find(trouble.domain.name());
+      if (other != troubles.end() && other->second.domain.libvirt().uuid() != domain.uuid())
+        trouble.domain.set_name(ledger::unique_name(domain));
+      troubles[trouble.domain.name()] = trouble;
+    }
   }
   return troubles;
 }

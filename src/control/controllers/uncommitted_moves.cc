@@ -85,11 +85,15 @@ void UncommittedMoves::reconcile_domain(const std::string& name, const proto::Gu
                           ledger::abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms()));
     }
     const std::string text = fmt::format(
-        "it went down with {} in its move, and is shut off on {}; start it there with `virsh "
-        "start`",
-        guest.owner(), move.source());
+        "it went down with {0} in its move, and is shut off on {1}; start it there with `virsh "
+        "start`. If it was transient, first run `gangway vm settle {2} --on {1}`",
+        guest.owner(), move.source(), name);
     queue_.write(name, ledger::return_shut_off(guest, "that host is off", unix_ms()),
-                 Event{.kind = "returned", .subject = name, .drain = move.gang(), .text = text});
+                 Event{.kind = "returned",
+                       .subject = name,
+                       .drain = move.gang(),
+                       .text = text,
+                       .request_id = move.id()});
   } else if (must_skip_check(name, guest)) {
     queue_.write(name, ledger::end_source_check(guest, MoveRecord::SKIPPED, unix_ms()));
   }

@@ -3,6 +3,7 @@
 #include "base/json.h"
 #include "base/names.h"
 #include "control/requests/guest_state.h"
+#include "control/requests/saved_domains.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
@@ -91,16 +92,64 @@ std::vector<proto::MoveRecord> unknown_moves(const ClusterView& cluster, const s
   return moves;
 }
 
-const proto::MoveRecord& last_move_of(const ledger::Ledger& ledger, const std::string& guest) {
+// The domain that `gangway vm list` has under that name. Empty if there is none.
+proto::GuestDefinition domain_named(const ClusterView& cluster, const std::string& name) {
+  if (const proto::GuestRecord* guest = cluster.records.guest(name)) return guest->definition();
+  return value_at(find_troubles(cluster), name).domain;
+}
+
+// A name may have passed to another domain. A stranded one comes first, since it needs settling.
+std::string uuid_to_settle(const ClusterView& cluster, const std::string& name) {
+  std::map<std::string, std::string> stranded;  // by unique name
+  for (const Trouble& trouble : find_stranded(cluster)) {
+    const proto::LibvirtDomain& domain = trouble.domain.libvirt();
+    if (ledger::answers_to(trouble.domain, name))
+      stranded[ledger::unique_name(domain)] = domain.uuid();
+  }
+  if (stranded.empty()) return domain_named(cluster, name).libvirt().uuid();
+  if (stranded.size() == 1) return stranded.begin()->second;
+  throw Error(Error::kConflict, "several stranded domains are called {}; name one of {}", name,
+              listed(std::views::keys(stranded)));
+}
+
+const proto::MoveRecord& last_move_of(const ClusterView& cluster, const std::string& guest) {
+  const std::string uuid = uuid_to_settle(cluster, guest);
   const proto::MoveRecord* last = nullptr;
-  for (const auto& [name, stored] : ledger.moves.all()) {
+  for (const auto& [name, stored] : cluster.ledger.moves.all()) {
     const proto::MoveRecord& move = stored.record;
-    if (move.guest() != guest || !move.has_domain()) continue;
+    const proto::GuestDefinition& domain = move.domain().definition();
+    const bool is_meant = uuid.empty() ? move.guest() == guest || ledger::answers_to(domain, guest)
+                                       : domain.libvirt().uuid() == uuid;
+    if (!is_meant || !move.has_domain()) continue;
     if (last == nullptr || last->decided_unix_ms() < move.decided_unix_ms()) last = &move;
   }
   if (last != nullptr) return *last;
   throw Error(Error::kNotFound, "no move of a domain {} is unsettled; see `gangway vm list`",
               guest);
+}
+
+// The kind of the last event about this move's verdict. After "settle", a request has written the
+// verdict and has failed before its end. After "settled", the domain could be started, so others
+// may have moved or deleted it since.
+std::string last_word_on(const Records& records, const proto::MoveRecord& move) {
+  for (const auto& [name, event] : records.events.all() | std::views::reverse) {
+    if (event.record.request_id() == move.id()) return event.record.kind();
+  }
+  return "";
+}
+
+// Only the handover brings these to another host. libvirt would make new ones without a word, and
+// the guest would lack the keys to its disks.
+void check_loses_no_state(const proto::SavedDomain& saved, const proto::MoveRecord& move,
+                          const std::string& keeper) {
+  const std::string xml = xml_of(saved);
+  if (xml.find("<tpm ") == xml.npos && xml.find("<nvram") == xml.npos) return;
+  throw Error(Error::kConflict,
+              "{0} has a TPM or firmware variables, and no move has brought their state to {1}. "
+              "Wait for the host that has it. Or, if {1} has that state or the guest can do "
+              "without, define it there from `gangway vm definition {2}`, and run `gangway vm "
+              "settle {2} --on {1}` before you start it",
+              move.guest(), keeper, ledger::unique_name(move.domain().definition().libvirt()));
 }
 
 // A verdict stands, unless its keeper went down with its move file. Without that file, it would
@@ -170,20 +219,11 @@ Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
 
 Task<proto::SavedDomain> DomainApi::saved(std::string name) {
   check_name("a guest", name);
-  const std::string key = ledger::saved_domain_key(name);
-  etcd::Outcome outcome =
-      co_await coordinator_.records().ledger.lineage.transact({.expect = {{key, 0}}});
-  const std::string& value = outcome.found[key].value;
-  if (value.empty()) {
-    throw Error(Error::kNotFound,
-                "no definition of a domain {} is saved; only a move saves one. `virsh dumpxml` "
-                "prints it on its host",
-                name);
-  }
-  proto::SavedDomain saved;
-  if (!net::parse_from_peer(value, saved))
-    throw Error(Error::kCorrupt, "the saved definition of {} is unreadable", name);
-  co_return saved;
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const proto::GuestDefinition domain = domain_named(cluster, name);
+  if (!domain.has_libvirt()) co_return co_await saved_definition_named(cluster.ledger, name);
+  co_return co_await saved_definition_of(cluster.ledger, domain);
 }
 
 Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor) {
@@ -206,7 +246,9 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   }
 
   std::vector<proto::MoveRecord> moves = unknown_moves(cluster, name);
-  const proto::MoveRecord last = moves.empty() ? last_move_of(ledger, name) : moves.back();
+  const proto::MoveRecord last = moves.empty() ? last_move_of(cluster, name) : moves.back();
+  const proto::GuestDefinition& domain = last.domain().definition();
+  const std::string& uuid = domain.libvirt().uuid();
   if (moves.empty() && last.domain().keeper() != keeper) {
     check_may_overrule(cluster, last);
     moves.push_back(last);
@@ -225,30 +267,53 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   const SafetyEvidence evidence = co_await ask_libvirts(cluster, ends);
   check_no_rival(cluster, last, keeper, evidence);
   for (const proto::MoveRecord& move : moves) check_no_rival(cluster, move, keeper, evidence);
-  const Event event{actor, "settle", name, last.gang(), "is to stay on " + keeper};
+  if (!cluster.records.moving_as(uuid).empty())
+    throw Error(Error::kConflict, "{} is moving as {}", name, cluster.records.moving_as(uuid));
+  const std::string word = last_word_on(cluster.records, last);
+  bool may_define = !moves.empty() || word == "settle";
+  // A transient domain has no definition to return to.
+  if (!may_define && word == "returned")
+    may_define = !(co_await saved_definition_of(cluster.ledger, domain)).persistent();
+  // An end that has lost is about to discard what it has.
+  const bool has_it = cluster.inventory.listing(keeper).domains.contains(uuid) &&
+                      !cluster.has_yet_to_settle(last.guest(), keeper);
+  if (!moves.empty() && !has_it) {
+    const proto::SavedDomain saved = co_await saved_definition_of(cluster.ledger, domain);
+    check_loses_no_state(saved, last, keeper);
+  }
+  Event event{actor, "settle", name, last.gang(), "is to stay on " + keeper};
+  event.request_id = last.id();
   if (!moves.empty() && !co_await cluster.term.write(std::move(verdicts), event))
     throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
 
   // The keeper may be undefining the domain at this moment, by the earlier verdict.
-  cluster.racks.request_reconcile(keeper, name);
-  if (!co_await cluster.term.until([&] { return !cluster.has_yet_to_settle(name, keeper); },
+  cluster.racks.request_reconcile(keeper, last.guest());
+  if (!co_await cluster.term.until([&] { return !cluster.has_yet_to_settle(last.guest(), keeper); },
                                    kHostTimeout)) {
     throw Error(Error::kConflict, "{} has not settled {}; see its log, and try again", keeper,
                 name);
   }
   co_await cluster.inventory.look_at(keeper);
-  const std::string& uuid = last.domain().definition().libvirt().uuid();
   api::SettledVm reply;
   reply.set_uuid(uuid);
   reply.set_active(cluster.inventory.listing(keeper).has_process_of(uuid));
-  if (cluster.inventory.listing(keeper).domains.contains(uuid) &&
-      !cluster.inventory.is_outdated_about(keeper, uuid)) {
-    co_return reply;
+  if (!cluster.inventory.listing(keeper).domains.contains(uuid) ||
+      cluster.inventory.is_outdated_about(keeper, uuid)) {
+    if (!may_define) {
+      throw Error(
+          Error::kNotFound,
+          "no move of {} is unsettled, and {} does not list it; see `gangway vm definition --help`",
+          name, keeper);
+    }
+    proto::DefineDomain definition;
+    *definition.mutable_definition() = domain;
+    *definition.mutable_saved() = co_await saved_definition_of(cluster.ledger, domain);
+    co_await call_host(cluster, keeper, definition);
   }
-  proto::DefineDomain definition;
-  *definition.mutable_definition() = last.domain().definition();
-  *definition.mutable_saved() = co_await saved(name);
-  co_await call_host(cluster, keeper, definition);
+  event.kind = "settled";
+  event.text = "is defined on " + keeper;
+  if (may_define && !co_await cluster.term.write({}, event))
+    throw Error(Error::kUnknown, "the store has just changed; try again");
   co_return reply;
 }
 

@@ -11,7 +11,7 @@ class DomainApi {
   explicit DomainApi(Coordinator& coordinator) : coordinator_(coordinator) {}
 
   Task<api::VmList> label(api::LabelVm request, std::string actor);
-  // The definition that the domain's last move saved. Throws Error::kNotFound if there is none.
+  // The definition that the domain's last move saved. It throws as in saved_domains.h.
   Task<proto::SavedDomain> saved(std::string name);
   // Returns once the domain can be started on that host. Throws Error::kConflict, and changes
   // nothing, if another host runs it or could start it.

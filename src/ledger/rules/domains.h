@@ -22,8 +22,8 @@ std::string unique_name(const proto::LibvirtDomain& domain);
 std::string guest_name(const proto::LibvirtDomain& domain);  // unless that is taken
 bool answers_to(const proto::GuestDefinition& guest, std::string_view name);  // a domain has both
 
-// The key of a guest's proto::SavedDomain, which no watch covers.
-std::string saved_domain_key(std::string_view guest);
+// The key of a domain's proto::SavedDomain, by its unique_name(). No watch covers it.
+std::string saved_domain_key(std::string_view name);
 
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);

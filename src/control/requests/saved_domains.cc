@@ -1,0 +1,100 @@
+#include "control/requests/saved_domains.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+#include "ledger/rules/domains.h"
+#include "net/parse.h"
+#include "page/compression.h"
+
+namespace gangway::control {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxXmlBytes = kMiB;
+
+Task<std::optional<proto::SavedDomain>> read(ledger::Ledger& ledger, std::string name) {
+  const std::string key = ledger::saved_domain_key(name);
+  etcd::Outcome outcome = co_await ledger.lineage.transact({.expect = {{key, 0}}});
+  if (outcome.found[key].value.empty()) co_return std::nullopt;
+  proto::SavedDomain saved;
+  if (!net::parse_from_peer(outcome.found[key].value, saved))
+    throw Error(Error::kCorrupt, "the saved definition of {} is unreadable", name);
+  co_return saved;
+}
+
+// The unique names of the saved domains that may have had this name.
+Task<Names> namesakes(etcd::Client& etcd, std::string name) {
+  proto::LibvirtDomain any;
+  any.set_name(name);
+  const std::string like = ledger::saved_domain_key(ledger::unique_name(any));
+  const std::string stem = like.substr(0, like.rfind('-'));
+  const json range{{"key", absl::Base64Escape(stem + '-')},
+                   {"range_end", absl::Base64Escape(stem + '.')},  // the next character
+                   {"keys_only", true}};
+  const json reply = co_await etcd.call("/v3/kv/range", range.dump());
+  Names names;
+  for (const json& entry : reply.value("kvs", json::array())) {
+    std::string key;
+    if (absl::Base64Unescape(entry.value("key", ""), &key) && key.size() == like.size())
+      names.insert(key.substr(key.rfind('/') + 1));
+  }
+  co_return names;
+}
+
+bool has_element(const proto::SavedDomain& saved, std::string_view element, std::string_view text) {
+  return xml_of(saved).find(fmt::format("<{0}>{1}</{0}>", element, text)) != std::string::npos;
+}
+
+Error none_is_saved(const std::string& name, const Names& others) {
+  return {Error::kNotFound,
+          "no definition of a domain {} is saved; only a move saves one. `virsh dumpxml` prints "
+          "it on its host{}{}",
+          name, others.empty() ? "" : ". Other domains of that name are saved as ", listed(others)};
+}
+
+}  // namespace
+
+std::string xml_of(const proto::SavedDomain& saved) {
+  if (saved.xml_bytes() > kMaxXmlBytes)
+    throw Error(Error::kCorrupt, "a domain's XML cannot have {} bytes", saved.xml_bytes());
+  const Buffer xml = page::decompress(Buffer::copy_of(as_bytes(saved.xml())), saved.xml_bytes());
+  return std::string(as_text(xml.span()));
+}
+
+Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger,
+                                             proto::GuestDefinition domain) {
+  // A move file that the store does not know gives only the guest's name.
+  if (domain.libvirt().name().empty()) domain.mutable_libvirt()->set_name(domain.name());
+  if (const auto saved = co_await read(ledger, ledger::unique_name(domain.libvirt())))
+    co_return *saved;
+  const std::string plain = ledger::guest_name(domain.libvirt());
+  const Names names{domain.name(), plain};
+  for (const std::string& name : names) {
+    const auto saved = co_await read(ledger, name);
+    if (saved && has_element(*saved, "uuid", domain.libvirt().uuid())) co_return *saved;
+  }
+  const Names others = co_await namesakes(ledger.etcd, plain);
+  throw none_is_saved(domain.name(), others);
+}
+
+Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::string name) {
+  Names found;
+  std::optional<proto::SavedDomain> only = co_await read(ledger, name);
+  for (const std::string& each : co_await namesakes(ledger.etcd, name)) {
+    const auto saved = co_await read(ledger, each);
+    if (!saved || !has_element(*saved, "name", name)) continue;  // a long name has been cut
+    found.insert(each);
+    only = saved;
+  }
+  if (found.size() > 1) {
+    throw Error(Error::kConflict, "several domains have been called {}; name one of {}", name,
+                listed(found));
+  }
+  if (!only) throw none_is_saved(name, {});
+  co_return *only;
+}
+
+}  // namespace gangway::control

@@ -1,5 +1,5 @@
 # A member of the store that catches up passes its rack's cap
-Cause: cap. State: fixed.
+Cause: cap. State: partly fixed.
 
 **Found by.** A developer or an independent reviewer; who was not recorded. Commit `d6062bd` first describes it.
 **How it showed.** A control host stands in a rack with the lowest cap that is accepted, and is cut off during a drain of other racks. When it is back, it takes more than that cap in one second.
@@ -12,5 +12,8 @@ Cause: cap. State: fixed.
 But [the member never caught up](paced-member-never-catches-up.md), which is worse, so that was undone.
 
 **The fix.** The rack of a control host keeps room for that in every second, by the store's size, and [a cap that cannot hold it is refused](../lowest-cap.md). The margin is measured, and no proof.
+
+**What remains.** The log is no fixed multiple of the database. After 400 moves on a very busy machine, the member took 10.5 MB in a second, and the reserve was 10.
+Keeping room for the longest log whatever the database's size should end that. It would raise a new cluster's lowest cap to about 280 Mbps, and has not been tried.
 
 **The test.** `test_a_control_host_catches_up_within_its_racks_reserve` in `tests/e2e/test_cap.py`

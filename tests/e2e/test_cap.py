@@ -42,8 +42,15 @@ def test_pages_get_half_of_a_full_racks_lowest_cap(lab):
     wait_for(lambda: time.sleep(2) or peaks(lab, begin)["r01", "out"] >= cap * 1e6 / 2, 25)
 
 
-def test_a_control_host_catches_up_within_its_racks_reserve(lab):
-    guests = vms(count=1600, rack="r03", memory="16KiB", **STILL)
+# Open: the room is sized by the database, and etcd's log can be much larger than that.
+# Breaks: A10
+OPEN = pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue", strict=False)
+
+
+@pytest.mark.parametrize("moves", [pytest.param(400, marks=OPEN), 1600])
+def test_a_control_host_catches_up_within_its_racks_reserve(lab, moves):
+    """After 400 moves etcd sends its log, which is the tighter case. After 1,600 it sends a snapshot."""
+    guests = vms(count=moves, rack="r03", memory="16KiB", **STILL)
     lab.up(scenario(guests, hosts=(1, 4, 4), cap="400Mbps"))
     found = status(lab)
     followers = {member["name"] for member in found["store"] if not member["leader"]}

@@ -103,6 +103,42 @@ def test_a_domain_that_its_destination_cannot_resume_runs_on_at_its_source(lab):
     assert list(fleet.copies("db").values()) == [Copy("running", True, False)]
 
 
+def test_a_drain_gives_up_on_a_domain_whose_handovers_are_all_undone(lab):
+    fleet, breakpoints = Fleet(lab), Breakpoints(lab.layout)
+    lab.layout.guests.mkdir(exist_ok=True)
+    (volume := lab.layout.guests / "volume").write_bytes(bytes(1 << 20))
+    start(lab, fleet, "db", devices=disk(volume))
+    undone = lambda: sum(fleet.log(host).count("it goes back to its source") for host in fleet.uris)
+    breakpoints.set("db", "paused", None)
+    drain, deadline = lab.start_drain("r01"), time.monotonic() + 220
+    has_ended = lambda: drain.poll() is not None
+    while wait_for(lambda: has_ended() or breakpoints.caught_on("db", "paused")):
+        assert time.monotonic() < deadline
+        if has_ended():
+            break
+        before = undone()
+        with open(volume) as holder:
+            keep_writers_out(holder)
+            breakpoints.release("db", "paused", None)
+            wait_for(lambda: undone() > before)
+            breakpoints.set("db", "paused", None)
+    breakpoints.release("db", "paused", None)
+    assert drain.returncode == 3 and undone() > 1
+    assert fleet.wait_until_at_rest("db", Copy("running", True, False)) == SOURCE
+    assert boots(lab, "db") == 1
+
+
+def test_a_domain_that_is_restored_paused_is_not_taken_for_an_arrival(lab):
+    """libvirt gives "migrating" as the reason for its pause."""
+    fleet = Fleet(lab)
+    domain = fleet.start(SOURCE, "saved")
+    domain.suspend()
+    domain.managedSave()
+    fleet.wait_until_listed({})
+    domain.create()
+    fleet.wait_until_listed({"saved": SOURCE})
+
+
 def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web")

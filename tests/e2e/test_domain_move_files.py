@@ -1,9 +1,11 @@
 """What a host does about a move that its earlier daemon has left."""
 
+import subprocess
+
 import libvirt
 import pytest
 from domains import Fleet
-from harness import needs_root, wait_for
+from harness import BIN, needs_root, wait_for
 from test_domain_arrivals import SOURCE, boots, start
 from test_domain_owners import restart_libvirtd
 from test_domain_unsettled import abort_without_a_daemon, arrive_without_a_daemon
@@ -73,3 +75,31 @@ def test_a_destination_whose_move_file_was_removed_keeps_the_domain_that_it_runs
     assert drain.wait(300) == 0
     wait_for(lambda: fleet.copies("web") == {host: Copy("running", True, True)})
     assert boots(lab, "web") == 1
+
+
+def test_the_hook_is_put_back_and_fences_again(lab):
+    fleet = Fleet(lab)
+    domain = start(lab, fleet, "web")
+    hook = lab.layout.host(SOURCE).libvirt / "etc/hooks/qemu.d/gangway-move"
+    arrive_without_a_daemon(fleet, "web")
+    script = hook.read_text()
+    for spoil in (hook.unlink, lambda: hook.write_text("#!/bin/sh\n"), lambda: hook.chmod(0o644)):
+        spoil()
+        wait_for(lambda: hook.exists() and hook.stat().st_mode & 1 and hook.read_text() == script)
+    domain.destroy()
+    with pytest.raises(libvirt.libvirtError, match=FENCED):
+        domain.create()
+
+
+def test_a_host_may_leave_only_once_it_has_settled(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    abort_without_a_daemon(fleet, "web")
+    files = lab.layout.host(SOURCE)
+    leave = [files.enter, BIN / "gangwayd", "--config", files.config, "leave"]
+    refused = subprocess.run(leave, capture_output=True, text=True)
+    assert refused.returncode == 1 and "web is moving" in refused.stderr
+    lab.command("undo", "kill")
+    wait_for(lambda: not move_files(lab))
+    subprocess.run(leave, check=True)
+    assert fleet.copies("web") == {SOURCE: Copy("running", True, True)}

@@ -108,8 +108,9 @@ def forge_saved_definitions(lab, fleet, forged):
         saved = {"xml": text.encode(), "xml_bytes": len(text), "persistent": True}
         message = message_types()["SavedDomain"](author=HOSTILE, **saved)
         (lab.folder / f"forged-{name}").write_bytes(message.SerializeToString())
-    file, key = f"{lab.folder}/forged-$GANGWAY_GUEST", "'~'/domains/$GANGWAY_GUEST"
-    put = f"[ ! -e {file} ] || {shlex.join(etcdctl_command(lab))} put {key} <{file}"
+    file, etcdctl = f"{lab.folder}/forged-$GANGWAY_GUEST", shlex.join(etcdctl_command(lab))
+    key = f"$({etcdctl} get --keys-only --prefix '~'/domains/$GANGWAY_GUEST-)"
+    put = f"[ ! -e {file} ] || {etcdctl} put {key} <{file}"
     fleet.configure([HOSTILE], "hooks", before_move=["sh", "-c", put])
 
 

@@ -1,11 +1,13 @@
 """A source offers XML that disagrees with the record of its move. See docs/security.md."""
 
 import pytest
-from domains import Fleet
-from harness import needs_root, wait_for
+from domains import Fleet, xml
+from harness import etcdctl, needs_root, wait_for
+from peer import message_types
+from test_domain_arrivals import drain_held, start
 from test_domain_hooks import gate_in
-from test_hostile_domains import HOSTILE, ROOM, RUNNING, VICTIM, LyingLibvirt
-from virt import Copy
+from test_hostile_domains import HOSTILE, ROOM, RUNNING, VICTIM, LyingLibvirt, attacks
+from virt import Copy, move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -50,3 +52,23 @@ def test_a_domain_gets_no_more_memory_than_its_record_says(lab):
     assert "more than its record says" in reason
     lab.gangway("drains", "cancel")
     wait_for(lambda: list(fleet.copies("large")) == [HOSTILE])
+
+
+def test_vm_settle_defines_no_forged_definition(lab):
+    fleet = Fleet(lab)
+    uuid = start(lab, fleet, "web", autostart=True).UUIDString()
+    with drain_held(lab, "web", "paused") as (drain, _, destination):
+        fleet.cut_power(HOSTILE)
+    assert drain.wait(300) == 3
+    wait_for(lambda: move_files(lab) == {HOSTILE})
+    lab.gangway("host", "confirm-off", HOSTILE)
+
+    _, devices, refused = attacks(lab.layout.guests)["emulator"]
+    forged = xml("web", f"<uuid>{uuid}</uuid>", devices).encode()
+    saved = message_types()["SavedDomain"](
+        author=HOSTILE, xml=forged, xml_bytes=len(forged), persistent=True
+    )
+    (key,) = etcdctl(lab, "get", "--keys-only", "--prefix", "~/domains/").split()
+    etcdctl(lab, "put", key, value=saved.SerializeToString())
+    assert refused in lab.gangway("vm", "settle", "web", "--on", destination, status=1).stderr
+    assert not fleet.copy(destination, "web")

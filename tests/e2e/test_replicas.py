@@ -44,6 +44,8 @@ def test_a_move_takes_the_pages_that_an_off_rack_replica_has_brought(lab):
         assert pause["sha256"] == resume["sha256"]
 
 
+# Open: each log is copied by itself.
+# Breaks: A8
 @pytest.mark.xfail(strict=True, reason="journal/bugs/off-rack-replicas-repeat-each-others-pages.md")
 def test_off_rack_replicas_of_two_logs_share_their_pages(lab):
     lab.up(scenario(vms(count=3, **CLONES), hosts=(3, 2), cap="400Mbps"))

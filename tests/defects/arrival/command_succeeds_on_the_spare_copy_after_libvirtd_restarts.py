@@ -5,6 +5,8 @@ With `control`, libvirtd stays up.
 
 # Open: no job outlasts libvirtd.
 
+# Breaks: A2 B4
+
 import subprocess
 import sys
 

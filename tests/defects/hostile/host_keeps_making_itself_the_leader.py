@@ -4,6 +4,8 @@ its neighbour must still be drained. With `control`, that host is revoked, which
 
 # Open: nothing outside a rack judges its leader.
 
+# Breaks: I2
+
 import contextlib
 import sys
 import threading

@@ -4,6 +4,8 @@ on a neighbour has pages whose content it has guessed. With `control`, its guess
 
 # Open: during a drain, a host can test whether a neighbour has a page that it has guessed
 
+# Breaks: I2
+
 import os
 import sys
 

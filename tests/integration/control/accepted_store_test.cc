@@ -209,6 +209,21 @@ TEST_F(AcceptedStoreTest, AnAcceptanceThatWasInterruptedKeepsTheLatestMark) {
   });
 }
 
+TEST_F(AcceptedStoreTest, ALostGuestIsNotListedAsRunningWhileTheStoreIsDisputed) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    for (const auto* host : {"r9-h01", "r9-h02"}) co_await dispute(host, mark_at(9000));
+    co_await go_away("r1-h02");
+    co_await confirm_off("r1-h02");
+    co_await eventually([&] { return events("down") == 4; });
+    const api::VmList list = guest_api().list_vms();
+    EXPECT_EQ(std::ranges::count(list.vms(), "stopped", &api::Vm::state), 4);
+    EXPECT_THAT(std::ranges::find(list.vms(), "r1-h02-g01", &api::Vm::name)->last_error(),
+                testing::HasSubstr("a store that the hosts trust"));
+    EXPECT_EQ(events("rebooted"), 0);
+  });
+}
+
 TEST_F(AcceptedStoreTest, TheMovesOfDomainsInABackupAreDroppedWithoutAVerdict) {
   test([&]() -> Task<> {
     co_await add_hosts();

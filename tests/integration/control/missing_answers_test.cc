@@ -195,6 +195,27 @@ TEST_F(MissingAnswersTest, AnAdministratorsRebootCountsUntilTheGuestRuns) {
   });
 }
 
+TEST_F(MissingAnswersTest, AnAdministratorsRebootDoesNotCountForTheNextLoss) {
+  test([&]() -> Task<> {
+    co_await damage(ledger().disputes.key("r3-h01"));
+    const std::string name = "r1-h01-g01";
+    co_await racks_->reboot("r1-h01");
+    co_await eventually([&] { return !guest(name).last_error().empty(); });
+    api::VmNames names;
+    names.add_names(name);
+    co_await guest_api().reboot_vms(names, "ada");
+    co_await eventually([&] { return guest(name).state() == GuestRecord::RUNNING; });
+
+    const GuestRecord before = guest(name);
+    co_await racks_->reboot(before.owner());
+    co_await eventually([&] {
+      return guest(name).epoch() != before.epoch() ||
+             guest(name).last_error().find("unreadable record") != std::string::npos;
+    });
+    EXPECT_EQ(guest(name).epoch(), before.epoch());
+  });
+}
+
 TEST_F(MissingAnswersTest, AHostThatFellSilentWhileItsRecordWasUnreadableIsNotLive) {
   test([&]() -> Task<> {
     const RackLinks& racks = coordinator().reconciler()->cluster.racks;

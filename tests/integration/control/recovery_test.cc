@@ -28,6 +28,25 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
   });
 }
 
+TEST_F(RecoveryTest, AHostIsNotForgottenWithGuestsThatMayRunThereOrWaitForARestart) {
+  test([&]() -> Task<> {
+    for (const auto* rack : {"r1", "r2", "r3"}) co_await cordon(rack, true);
+    api::ForgetHost forget;
+    forget.set_host("r1-h02");
+    co_await go_away("r1-h02");
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(forget, "ada")), Error::kConflict);
+
+    co_await confirm_off("r1-h02");
+    co_await eventually([&] { return guests_in("r1-h02") == 0; });
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(forget, "ada")), Error::kConflict);
+
+    co_await cordon("r2", false);
+    co_await eventually([&] { return guests_in("r2") == 4; });
+    co_await cluster_api().forget_host(forget, "ada");
+    EXPECT_EQ(control_->ledger.hosts.find("r1-h02"), nullptr);
+  });
+}
+
 TEST_F(RecoveryTest, AFencingScriptMayRepeatItsConfirmation) {
   test([&]() -> Task<> {
     racks_->set_away("r2-h02", true);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "base/names.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/handover.h"
 #include "ledger/rules/uncommitted.h"
@@ -189,6 +190,19 @@ TEST_F(DomainMove, StoresOnlyWhatIsCheckedAndBounded) {
            "definition { libvirt { name: '../x' } }", "saved: '" + std::string(40'000, 'x') + "'",
            "definition { libvirt { needs: '" + std::string(25'000, 'x') + "' } }"}) {
     EXPECT_THAT([&] { by("a", open(wrong)); }, Fails(Error::kInvalid, " of g "));
+  }
+}
+
+TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
+  for (const std::string& name :
+       std::vector<std::string>{"web", "my vm #1", "-x", "...", "été", std::string(200, 'n')}) {
+    proto::LibvirtDomain domain;
+    domain.set_name(name);
+    domain.set_uuid("00000000-0000-0000-0000-000000000001");
+    const std::string first = unique_name(domain);
+    EXPECT_TRUE(is_name(first)) << first;
+    domain.set_uuid("00000000-0000-0000-0000-000000000002");
+    EXPECT_NE(unique_name(domain), first);
   }
 }
 

@@ -1,0 +1,53 @@
+# Did only the deleted feature's tests go?
+
+## The problem
+
+Deleting the restarts of domains removed about 10,000 lines of tests, and changed many more. A test of that feature may also have been the only test of something that stays.
+And a fault test may not get easier. So a reviewer who wrote none of it read the changes to `tests/`, `lab/`, `.ci/` and the Makefile since `872b4a4a`.
+**The verdicts here are model-labelled.**
+
+Every changed test, audit rule and excuse was read in full, and so was every deleted unit, integration and end-to-end test.
+The deleted scripts of `tests/defects/` were judged by their descriptions. Ten of those that were not about restarts were also compared with their successors, line by line.
+
+## What had been lost, and is back
+
+Most losses had one cause: a test used a domain only as its example, and the code that it tested serves emulated guests too.
+
+| what no test showed any more | now in |
+|---|---|
+| A host is not forgotten while its guests may run, or wait for a restart | `recovery_test.cc` |
+| `vm reboot` does not count for the guest's next loss | `missing_answers_test.cc` |
+| A lost guest is not listed as running while the store is disputed | `accepted_store_test.cc` |
+| Any name of a domain gives a plain one | `unit/ledger/domains_test.cc` |
+| libvirt's hook is put back; `gangwayd leave` | `test_domain_move_files.py` |
+| A domain that is restored paused is listed | `test_domain_arrivals.py` |
+| A drain ends although each handover is undone. Only unit tests had replaced its script | `test_domain_arrivals.py` |
+| A forged definition in the store is refused outside a move. The way to it is now `vm settle` | `test_hostile_offers.py` |
+| Five open scripts and one expected failure named no promise, so the checker could call I2 kept | `checker/test_known.py` |
+
+The promise list had not withdrawn the part of C8 that reboots a domain. It now has. It withdraws nothing that still holds.
+
+## One easier test hid a bug
+
+The open script for [a member of the store that catches up](bugs/store-catches-up-past-the-cap.md) missed 400 moves. Its successor missed 1,600.
+That sounds harder, but etcd then sends a snapshot, which [took 40% of the reserve](lowest-cap.md), where 400 moves took 86%.
+With 400 put back, the first run took 105%, on a very busy machine. That case is open again.
+
+## What changed with good reason
+
+| change | why it stands |
+|---|---|
+| Caps of 2, 4 and 9 Mbps became 3, 7 and the lowest accepted | Gangway refuses the old ones. Each test still runs at the lowest |
+| Two caps of 20 Mbps became 80 | Likewise refused. The test of the cap subtracts the room for catching up. Whether it would still catch its first bug was not tried |
+| Twelve scripts have the marker `slow` | CI skipped them before too. One new test has it: moves of over 20 s, which `backports` runs |
+| The year of maintenance lets a restore pass a paused drain's cap | The documents of `872b4a4a` already said so. The checker was wrong |
+| Tests hold a commit up by killing a daemon, and not the mirror | A domain's commit waits for no mirror |
+| A domain that may have run stays paused after Finish | It cannot be told from one that was suspended. One that has not run must still be resumed |
+| The test of a host that does not know a question is gone | No release that can join lacks it |
+
+## What the tests now excuse
+
+- **The simulator checks little of a domain that others migrated on before the commit, if the destination then loses power.** Such a domain can run twice.
+- **An edit at the destination before the commit may be lost** if that host loses power and is confirmed off. The simulator changes no autostart in that time.
+- **Nothing puts libvirt's hook back at boot.** If it is removed while the source's daemon is down in a move, and that host reboots, autostart can start a second copy.
+  The deleted tests of the guard's spare hook had covered that too. This was found by reading, and has no test.

@@ -60,7 +60,10 @@ Duration count(Clocks& clocks, const std::string& key, bool is_so, Duration step
 // ---- What is listed
 
 std::string what_is_untrue(const Fact& fact, const api::VmList& list, const Names& silent) {
-  bool has_reason = false;
+  // A new coordinator knows no domains of a host whose libvirtd is down, and says so.
+  const auto domain = domains().find(fact.key);
+  bool has_reason = domain != domains().end() &&
+                    std::ranges::count(list.silent_hosts(), domain->second.qemu->machine->name) > 0;
   for (const api::Vm& vm : list.vms()) {
     has_reason |= vm.state() == "unreadable";  // which domain that is, nobody can tell
     if ((vm.uuid().empty() ? vm.name() : vm.uuid()) != fact.key) continue;
@@ -90,7 +93,10 @@ Task<> judge_lists(control::Coordinator& coordinator) {
     for (const api::HostStatus& host : status.hosts()) {
       if (!host.live()) silent.insert(host.name());
     }
+    const auto reconciler = co_await coordinator.informed_reconciler();
     list = control::GuestApi(coordinator).list_vms();
+    for (const std::string& host : reconciler->cluster.inventory.silent_hosts())
+      list.add_silent_hosts(host);
     if (serving_store() != &the_store()) co_return;
   }
   for (const api::Vm& vm : list.vms()) {

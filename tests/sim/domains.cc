@@ -52,7 +52,11 @@ void lose_power(Machine& machine) {
         record && record->move().destination() == machine.name && domain.qemu->hold;
     domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
     domain.may_lose_edit |= is_winner;
-    domain.is_untraceable |= is_winner && !libvirtd(machine).definitions.contains(uuid);
+    if (!record || !record->has_uncommitted()) continue;
+    const Machine& last = *domain.qemu->machine;
+    const bool may_count_as_off = &last == &machine || (is_winner && last.boots > 0);
+    domain.is_untraceable |=
+        may_count_as_off && !libvirtd(machine_named(record->owner())).definitions.contains(uuid);
   }
   for (Qemu& qemu : qemus()) {
     if (qemu.machine == &machine) qemu.alive = qemu.running = false;

@@ -32,7 +32,9 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kHeldButRuns) return kResume;
   if (lacks_autostart(facts)) return kRestoreAutostart;
   const bool missed_autostart = facts.has_rebooted && facts.autostart && facts.process == kNone;
-  return missed_autostart ? kReleaseAndStart : kRelease;
+  // The domain may have run at its destination, and have other disks by now than this definition.
+  const bool is_returned = facts.is_source && facts.verdict == Verdict::kWonShutOff;
+  return missed_autostart && !is_returned ? kReleaseAndStart : kRelease;
 }
 
 MoveStep as_loser(const MoveFacts& facts) {

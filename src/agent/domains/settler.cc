@@ -265,6 +265,12 @@ Task<> Settler::release(bool start) {
   }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)
     co_await parts_.libvirt.run([&](DomainHost& host) { host.tidy_disks(domain_); });
+  if (has_won && file_.saved().persistent() && !facts_.is_defined &&
+      facts_.process == Process::kFree) {
+    parts_.notices.add(name_, "notice",
+                       "somebody has undefined it here during its move, so it runs without a "
+                       "definition; `gangway vm definition` prints the one that it had");
+  }
   const bool is_down = facts_.process == Process::kNone && facts_.is_defined && !start;
   if (!facts_.is_source && facts_.verdict == Verdict::kWonShutOff && is_down) {
     parts_.notices.add(name_, "kept",

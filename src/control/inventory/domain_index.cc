@@ -54,7 +54,7 @@ void DomainIndex::step(const Names& guests) {
 void DomainIndex::choose(const std::string& uuid) {
   Domain& domain = domains_[uuid];
   const auto rank = [&](const std::string& host) {
-    return std::tuple(is_current_(host), records_.drain_of(host) != nullptr,
+    return std::tuple(may_run_(host, uuid), records_.drain_of(host) != nullptr,
                       domain.chosen && domain.chosen->owner() == host);
   };
   const Records::Listed best =
@@ -107,7 +107,7 @@ void DomainIndex::unlist(Domain& domain) {
 
 Names DomainIndex::current_hosts(const std::string& uuid) const {
   Names hosts = value_at(domains_, uuid).hosts;
-  std::erase_if(hosts, std::not_fn(is_current_));
+  std::erase_if(hosts, [&](const std::string& host) { return !may_run_(host, uuid); });
   return hosts;
 }
 

@@ -13,9 +13,8 @@ namespace gangway::control {
 class DomainIndex {
  public:
   // Says whether a host's list can be taken to be up to date.
-  using IsCurrent = std::function<bool(const std::string& host)>;
-  DomainIndex(Records& records, IsCurrent is_current)
-      : records_(records), is_current_(std::move(is_current)) {}
+  using MayRun = std::function<bool(const std::string& host, const std::string& uuid)>;
+  DomainIndex(Records& records, MayRun may_run) : records_(records), may_run_(std::move(may_run)) {}
 
   const ListedGuests& of(const std::string& host) const { return value_at(by_host_, host); }
   void set(const std::string& host, const std::string& uuid, Records::Listed guest);  // or null
@@ -41,7 +40,7 @@ class DomainIndex {
   Names current_hosts(const std::string& uuid) const;
 
   Records& records_;
-  const IsCurrent is_current_;
+  const MayRun may_run_;
   absl::node_hash_map<std::string, ListedGuests> by_host_;
   absl::node_hash_map<std::string, Domain> domains_;  // by UUID
   absl::node_hash_map<std::string, Names> claims_;    // the UUIDs that may have each name

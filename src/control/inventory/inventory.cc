@@ -29,6 +29,12 @@ bool Inventory::is_current(const std::string& host) const {
   return racks_.live(host) && knows(host) && error(host).empty();
 }
 
+// For a domain that the host lists. A paused one that has a move file may be a spare copy.
+bool Inventory::may_run(const std::string& host, const std::string& uuid) const {
+  const auto is_held = [&](const auto& fence) { return fence.uuid() == uuid && !fence.runs(); };
+  return is_current(host) && std::ranges::none_of(listing(host).fences, is_held);
+}
+
 bool Inventory::is_outdated(const std::string& host) const {
   return !is_current(host) || listing(host).digest != racks_.health(host).inventory ||
          !value_at(hosts_, host).judged_at.empty();

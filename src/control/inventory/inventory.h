@@ -59,6 +59,7 @@ class Inventory {
   };
 
   bool is_current(const std::string& host) const;
+  bool may_run(const std::string& host, const std::string& uuid) const;
   bool is_outdated(const std::string& host) const;
   void set_listing(const std::string& name, Listing listing);
   void follow_host(const std::string& name);
@@ -70,7 +71,7 @@ class Inventory {
   LeaderTerm& term_;
   RackLinks& racks_;
   const Fencing& fencing_;
-  DomainIndex index_{records_, std::bind_front(&Inventory::is_current, this)};
+  DomainIndex index_{records_, std::bind_front(&Inventory::may_run, this)};
   absl::node_hash_map<std::string, Host> hosts_;
   std::map<std::string, Time> due_;                    // by host: when to compare its digests again
   std::map<std::string, int> fetching_;                // by rack

@@ -66,6 +66,12 @@ TEST_F(DomainsTest, AListFromBeforeTheHandoverShowsNobodyWhoHasTakenTheDomainOn)
     co_await eventually([&] { return vm().host() == kDestination; });
     racks_->set_away(kDestination, true);
     co_await confirm_off(kDestination);
+    // But others may have migrated it to that host since, so only an administrator returns it.
+    const std::string advice = "gangway vm settle web --on " + kSource;
+    co_await eventually([&] { return vm().last_error().find(advice) != std::string::npos; });
+    EXPECT_THAT(vm().last_error(), HasSubstr(kThird));
+    EXPECT_EQ(events("returned"), 0);
+    co_await settle_on(kSource);
     EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
   });
 }

@@ -54,6 +54,11 @@ bool has_won(const MoveFacts& in) {
   return in.verdict == Verdict::kWon || in.verdict == Verdict::kWonShutOff;
 }
 
+bool is_to_start(const MoveFacts& in) {
+  const bool has_newest = in.verdict == Verdict::kWon || (has_won(in) && !in.is_source);
+  return has_newest && in.has_rebooted && in.autostart && in.process == kNone;
+}
+
 // All that may be true after the step. Nothing if the step waits, or removes the move file.
 std::vector<MoveFacts> after_step(const MoveFacts& in) {
   std::vector<MoveFacts> out;
@@ -103,9 +108,7 @@ TEST(NextStep, ResumesOnlyAHeldCopyOfTheOwner) {
 }
 
 TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
-  expect_only_if({kReleaseAndStart}, [](const MoveFacts& in) {
-    return has_won(in) && in.has_rebooted && in.autostart && in.process == kNone;
-  });
+  expect_only_if({kReleaseAndStart}, is_to_start);
   expect_only_if({kRestoreAutostart}, [](const MoveFacts& in) {
     return (has_won(in) || in.verdict == Verdict::kHandedOver) && !in.is_source &&
            in.wants_autostart;
@@ -162,7 +165,7 @@ void expect_good_end(const MoveFacts& in) {
     EXPECT_TRUE(last == kRelease || last == kReleaseAndStart);
     EXPECT_TRUE(in.process != kHeld && in.process != kHeldButRuns);
     EXPECT_TRUE(in.is_source || in.autostart || !in.wants_autostart || !in.is_defined);
-    EXPECT_EQ(last == kReleaseAndStart, in.has_rebooted && in.autostart && in.process == kNone);
+    EXPECT_EQ(last == kReleaseAndStart, is_to_start(in));
   } else if (in.verdict == Verdict::kLost && in.process == kNone) {
     EXPECT_TRUE(last == kDiscard || (last == kRelease && !in.is_defined));
   } else if (in.verdict == Verdict::kLost) {

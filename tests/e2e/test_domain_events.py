@@ -268,3 +268,14 @@ def test_a_pause_that_qemu_begins_while_a_round_is_stuck_is_ended(lab):
         if a["event"] == "pause"
     ]
     assert max(pauses) < 20e9  # the destination counts as failed only after 30 s
+
+
+@pytest.mark.long
+def test_the_list_warns_of_a_host_whose_libvirtd_has_died(lab):
+    fleet, host = Fleet(lab), "r02-h01"
+    fleet.start(host, "web")
+    fleet.wait_until_listed({"web": host})
+    lab.command("strike", "kill-libvirtd", host)
+    wait_for(lambda: host in lab.gangway("vm", "list").stderr)
+    lab.command("undo", "kill-libvirtd")
+    wait_for(lambda: host not in lab.gangway("vm", "list").stderr)

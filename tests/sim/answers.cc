@@ -1,5 +1,6 @@
 #include "sim/answers.h"
 
+#include "control/reconciler.h"
 #include "sim/cluster.h"
 #include "sim/domain_audit.h"
 #include "sim/fakes/guests.h"
@@ -59,11 +60,12 @@ Duration count(Clocks& clocks, const std::string& key, bool is_so, Duration step
 
 // ---- What is listed
 
-std::string what_is_untrue(const Fact& fact, const api::VmList& list, const Names& silent) {
+std::string what_is_untrue(const Fact& fact, const api::VmList& list, const Names& silent,
+                           const Names& unlisted) {
   // A new coordinator knows no domains of a host whose libvirtd is down, and says so.
   const auto domain = domains().find(fact.key);
-  bool has_reason = domain != domains().end() &&
-                    std::ranges::count(list.silent_hosts(), domain->second.qemu->machine->name) > 0;
+  bool has_reason =
+      domain != domains().end() && unlisted.contains(domain->second.qemu->machine->name);
   for (const api::Vm& vm : list.vms()) {
     has_reason |= vm.state() == "unreadable";  // which domain that is, nobody can tell
     if ((vm.uuid().empty() ? vm.name() : vm.uuid()) != fact.key) continue;
@@ -87,7 +89,8 @@ Task<> judge_lists(control::Coordinator& coordinator) {
   // the list may be wrong.
   api::VmList list = control::GuestApi(coordinator).list_vms();
   Names silent;
-  const auto is_true = [&](const Fact& fact) { return what_is_untrue(fact, list, {}).empty(); };
+  Names unlisted;  // the hosts of which `vm list` warns
+  const auto is_true = [&](const Fact& fact) { return what_is_untrue(fact, list, {}, {}).empty(); };
   if (!std::ranges::all_of(find_facts(), is_true)) {
     const api::Status status = co_await control::ClusterApi(coordinator).confirmed_status();
     for (const api::HostStatus& host : status.hosts()) {
@@ -95,8 +98,7 @@ Task<> judge_lists(control::Coordinator& coordinator) {
     }
     const auto reconciler = co_await coordinator.informed_reconciler();
     list = control::GuestApi(coordinator).list_vms();
-    for (const std::string& host : reconciler->cluster.inventory.silent_hosts())
-      list.add_silent_hosts(host);
+    unlisted = reconciler->cluster.inventory.silent_hosts();
     if (serving_store() != &the_store()) co_return;
   }
   for (const api::Vm& vm : list.vms()) {
@@ -105,7 +107,7 @@ Task<> judge_lists(control::Coordinator& coordinator) {
   }
   const Duration step = std::min<Duration>(now() - std::exchange(answered_at, now()), 1s);
   for (const Fact& fact : find_facts()) {
-    const std::string untrue = what_is_untrue(fact, list, silent);
+    const std::string untrue = what_is_untrue(fact, list, silent, unlisted);
     // A guest that others keep moving makes each answer untrue afresh.
     const bool lasts = std::exchange(last_untruth[fact.key], untrue) == untrue && !untrue.empty();
     require(count(untrue_for, fact.key, lasts, step) <= kTrueWithin,

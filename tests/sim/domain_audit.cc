@@ -50,6 +50,7 @@ void check_write(const std::string& key, const std::string& before, const std::s
   }
   note("a move was " + MoveRecord::Outcome_Name(move.outcome()));
   if (move.domain().is_shut_off() && move.domain().keeper() == move.source()) {
+    domains().at(move.domain().definition().libvirt().uuid()).is_returned = true;
     note(machine_named(move.destination()).powered ? "a destination gave a domain back"
                                                    : "a domain returned from a host that was off");
   }
@@ -76,7 +77,8 @@ std::string what_is_wrong_with(const std::string& uuid, const Domain& domain) {
     if (found->second.autostart != domain.definition.autostart) return "another autostart";
     if (found->second != domain.definition && !domain.may_lose_edit) return "another definition";
     if (libvirtd(machine).unsynced.contains(uuid)) return "no synced TPM";
-    if (!is_up && domain.owed_autostart.contains(&machine)) return "missed its autostart";
+    if (!is_up && !domain.is_returned && domain.owed_autostart.contains(&machine))
+      return "missed its autostart";
   }
   if (domain.is_untraceable) return "";
   if (definitions != 1) return fmt::format("{} definitions", definitions);

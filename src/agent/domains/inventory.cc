@@ -59,6 +59,7 @@ Task<> Inventory::run(std::function<void(uint64_t)> publish) {
   for (bool failing = false;; co_await sleep(kBetweenLooks)) {
     is_look_wanted_ = false;
     const auto error = co_await try_await(look());
+    if (error) publish_(current().digest() ^ 2);  // so the coordinator asks, and hears the error
     if (std::exchange(failing, error.has_value()) != failing)
       error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
     const bool is_any_arriving = std::ranges::any_of(entries_, [&](const auto& entry) {

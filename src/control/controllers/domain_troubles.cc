@@ -84,6 +84,19 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (!guest.definition().has_libvirt() || !cluster.racks.unreachable(guest.owner())) continue;
     const proto::MoveRecord& move = guest.uncommitted().move();
+    if (cluster.fencing.is_known_off(guest.owner())) {
+      Names silent = cluster.inventory.silent_hosts();
+      silent.erase(move.source());
+      if (silent.empty()) continue;  // it is about to be returned
+      const std::string text = fmt::format(
+          "it went down with {} in its move; unless you had migrated it on to a silent host "
+          "({:.200}), "
+          "run `gangway vm settle {} --on {}`",
+          guest.owner(), fmt::to_string(fmt::join(silent, ", ")), name, move.source());
+      troubles.push_back({guest.definition(), guest.owner(), move.gang(), text});
+      troubles.back().is_down = true;
+      continue;
+    }
     troubles.push_back(
         {guest.definition(), guest.owner(), move.gang(),
          fmt::format("{0} has it, and fell silent in its move; if {0} has lost power, run `gangway "

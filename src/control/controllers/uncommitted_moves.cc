@@ -82,8 +82,10 @@ bool UncommittedMoves::have_others_answered(const MoveRecord& move) {
   }
   if (!unheard.empty() && now() >= search.next_question) {
     search.next_question = now() + kAskInterval;
-    cluster_.term.start("looking for " + move.guest(),
-                        [this, unheard] { return cluster_.inventory.look_at(unheard); });
+    for (const std::string& host : unheard) {
+      cluster_.term.start("looking for " + move.guest(),
+                          [this, host] { return cluster_.inventory.look_at(host); });
+    }
   }
   unheard.merge(cluster_.inventory.silent_hosts());  // an error is an answer too
   unheard.erase(move.source());

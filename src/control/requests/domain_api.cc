@@ -191,6 +191,26 @@ void check_no_rival(const ClusterView& cluster, const proto::MoveRecord& move,
   }
 }
 
+// For a domain that is not returned by itself, since some third host is silent.
+Task<> return_to(ClusterView& cluster, proto::GuestRecord guest, std::string keeper,
+                 std::string actor) {
+  const std::string& name = guest.definition().name();
+  const etcd::Revision revision = cluster.ledger.guests.revision(name);
+  const proto::MoveRecord& move = guest.uncommitted().move();
+  if (keeper != move.source() || !cluster.fencing.is_known_off(guest.owner()) ||
+      !co_await cluster.fencing.is_off_now(guest.owner())) {
+    throw Error(Error::kConflict, "{} is still moving; `gangway vm list` says what it waits for",
+                name);
+  }
+  etcd::Transaction verdict;
+  cluster.records.stage(verdict, name, revision,
+                        ledger::return_shut_off(guest, "that host is off", unix_ms()));
+  Event event{actor, "settle", name, move.gang(), "is to stay on " + keeper};
+  event.request_id = move.id();
+  if (!co_await cluster.term.write(std::move(verdict), event))
+    throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
+}
+
 }  // namespace
 
 Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
@@ -241,8 +261,7 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   if (const proto::GuestRecord* guest = ledger.guests.find(name)) {
     if (!guest->definition().has_libvirt())
       throw Error(Error::kInvalid, "{} is not a libvirt domain", name);
-    throw Error(Error::kConflict, "{} is still moving; `gangway vm list` says what it waits for",
-                name);
+    co_await return_to(cluster, *guest, keeper, actor);
   }
 
   std::vector<proto::MoveRecord> moves = unknown_moves(cluster, name);

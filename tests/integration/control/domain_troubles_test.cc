@@ -95,6 +95,8 @@ TEST_F(DomainsTest, TheLoserOfAnEarlierMoveHasNotTakenTheDomainOn) {
                         earlier.SerializeAsString());
     racks_->set_away(kDestination, true);
     co_await confirm_off(kDestination);
+    co_await eventually([&] { return vm().last_error().find("vm settle") != std::string::npos; });
+    co_await settle_on(kSource);  // since that host is silent
     EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
   });
 }

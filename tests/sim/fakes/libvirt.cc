@@ -248,6 +248,7 @@ class Host : public guest::DomainHost {
     require(domain.owed_autostart.contains(&machine_),
             "promise 3: {} is booted on {}, where libvirt would not have", domain.name,
             machine_.name);
+    require(!domain.is_returned, "promise 3: {} is booted from a copy", domain.name);
     note("a move's winner made up for an autostart");
     domain.wish = Domain::Wish::kRunning;
     run_domain(boot_domain(machine_, uuid));
@@ -328,6 +329,7 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid) {
   require(!libvirtd(machine).unsynced.contains(uuid),
           "promise 3: {} is booted on {} without its TPM", domain.name, machine.name);
   domain.owed_autostart.clear();
+  domain.is_returned = false;
   Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
   for (size_t at = 0; at < kMemoryBytes; at += 512) qemu.memory[at] = world().random();
   return *(domain.qemu = &qemu);

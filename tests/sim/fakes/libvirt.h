@@ -29,6 +29,7 @@ struct Domain {
   // Others migrated it on before the commit, to a host that may be confirmed off as well. Nobody is
   // then left who knows that, so the source may keep a definition too.
   bool is_untraceable = false;
+  bool is_returned = false;  // to a source, shut off, and has not been started since
   std::set<const Machine*>
       owed_autostart;  // they have booted with its definition since it last ran
 };

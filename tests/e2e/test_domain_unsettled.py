@@ -116,6 +116,7 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     wait_for(lambda: fleet.running() == {"web": keeper})
     assert qemu_processes(lab, "web") == qemus
 
+    assert all(event["kind"] != "doubled" for event in lab.events("web"))
     lab.gangway("vm", "settle", "web", "--on", keeper)
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {keeper: Copy("running", True, True)}

@@ -105,5 +105,6 @@ def test_a_domain_whose_record_is_in_doubt_waits_for_the_administrator(lab):
         wait_for(lambda: "vm settle" in lab.vms().get(name, {}).get("last_error", ""))
         assert is_guarded(fleet, host, name)
         lab.gangway("vm", "settle", name, "--on", host)
+        fleet.domain(host, name).create()  # this fails if Gangway has started it
         wait_for(lambda: fleet.copies(name) == {host: STARTED})
     wait_for(lambda: not move_files(lab))

@@ -258,6 +258,7 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   if (!cluster.racks.live(keeper)) throw Error(Error::kConflict, "{} does not answer", keeper);
   if (ledger::is_disputed(ledger))
     throw Error(Error::kConflict, "hosts do not trust the store; see `gangway status`");
+  const bool is_returned = ledger.guests.find(name) != nullptr;
   if (const proto::GuestRecord* guest = ledger.guests.find(name)) {
     if (!guest->definition().has_libvirt())
       throw Error(Error::kInvalid, "{} is not a libvirt domain", name);
@@ -284,7 +285,7 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   for (const std::string& end : ends)
     ledger.hosts.expect(verdicts, end, ledger.hosts.revision(end));
   const SafetyEvidence evidence = co_await ask_libvirts(cluster, ends);
-  check_no_rival(cluster, last, keeper, evidence);
+  if (!is_returned) check_no_rival(cluster, last, keeper, evidence);
   for (const proto::MoveRecord& move : moves) check_no_rival(cluster, move, keeper, evidence);
   if (!cluster.records.moving_as(uuid).empty())
     throw Error(Error::kConflict, "{} is moving as {}", name, cluster.records.moving_as(uuid));

@@ -42,4 +42,5 @@ or daemon. One boot hung. Both processors were idle. Processor 0's APIC had the 
 timer interrupts, and after 21 s Linux said "Possible timer handling issue". So the end of one interrupt was lost under multi-threaded emulation. We did not find where.
 The known race on processor 0's `hflags2` was our first guess, but nothing in the registers points to it.
 
-A kernel option could not be shown to help without thousands of boots. The lab resets a guest that prints that line before its first check.
+A kernel option could not be shown to help without thousands of boots. At first the lab reset a guest that printed that line before its first check.
+A later lab hung without meeting that rule, and its console was not kept. So the lab now resets any such guest that makes no check for 90 s while the lab starts, and prints the end of its console.

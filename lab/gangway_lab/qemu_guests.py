@@ -15,7 +15,7 @@ from .errors import LabError
 from .layout import guest_parts, read_lines
 
 _TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
-_LOST_TIMER = "Possible timer handling issue"  # as Linux says after 21 s
+_HUNG_AFTER = 90  # seconds without a check. A guest boots in 6, and then checks every second
 
 
 def check_available():
@@ -69,25 +69,27 @@ def wait_for_checks(layout, guests, rounds=1, meanwhile=lambda: None):
 
 
 def wait_until_working(layout, guests):
-    reset = set()
+    """A guest with several emulated processors now and then hangs as it starts. It is reset once."""
+    several = [g for g in guests if max(g.family.hardware.vcpus, g.family.hardware.numa) > 1]
+    progress = {guest.name: (0, time.monotonic()) for guest in several}  # checks, and since when
 
-    def reset_hung_boots():
-        """With two emulated processors, one now and then loses its timer as Linux boots."""
-        for guest in guests:
-            console = layout.guest_console(guest.name).read_text(errors="replace")
-            if (
-                guest.name not in reset
-                and _LOST_TIMER in console
-                and not checks(layout, guest.name)
-            ):
-                print(f"lab: {guest.name} hangs in its boot; resetting it", flush=True)
+    def last_words(guest):
+        return layout.guest_console(guest.name).read_text(errors="replace")[-1000:]
+
+    def reset_hung_guests():
+        for guest in list(several):
+            count, since = progress[guest.name]
+            if (now := len(checks(layout, guest.name))) != count:
+                progress[guest.name] = now, time.monotonic()
+            elif time.monotonic() > since + _HUNG_AFTER:
+                print(f"lab: resetting {guest.name}, hung after {last_words(guest)!r}", flush=True)
                 libvirt_host.virsh(layout.host(guest.host), "reset", guest.name)
-                reset.add(guest.name)
+                several.remove(guest)
 
-    working = wait_for_checks(layout, guests, meanwhile=reset_hung_boots)
+    working = wait_for_checks(layout, guests, meanwhile=reset_hung_guests)
     for guest in guests:
         if guest not in working:
-            raise LabError(f"{guest.name} did not boot; see {layout.guest_console(guest.name)}")
+            raise LabError(f"{guest.name} did not boot; its console ends {last_words(guest)!r}")
 
 
 def with_snapshots(guests):

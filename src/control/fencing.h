@@ -27,6 +27,7 @@ class Fencing {
   bool is_known_off(const std::string& host) const;
   // The same, unless its address answers. libvirt starts domains on a host whose daemon is down.
   Task<bool> is_off_now(std::string host);
+  Task<bool> knock(std::string host);  // whether its address answers
   // If the host has only just been seen to boot, this waits a few seconds for it to join its rack.
   Task<> await_return(std::string host);
   // Does nothing if that boot is already known to have ended.
@@ -39,7 +40,6 @@ class Fencing {
  private:
   const proto::PowerRecord& power_of(const std::string& host) const;  // in its registered boot
   void note_boot(const std::string& host);
-  Task<bool> knock(std::string host);
   Task<bool> answers(std::string host);
   Task<> withdraw_false_proof(std::string host);
 

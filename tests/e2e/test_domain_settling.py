@@ -79,3 +79,33 @@ def test_a_stranded_domain_is_not_given_an_empty_tpm(lab):
     domain = fleet.connection(end).defineXML(definition(lab, "web"))
     lab.gangway("vm", "settle", "web", "--on", end)
     domain.create()
+
+
+def test_a_domain_that_is_defined_on_a_third_host_must_still_be_settled(lab):
+    fleet = Fleet(lab)
+    uuid = start(lab, fleet, "web", autostart=True).UUIDString()
+    (third,) = {"r02-h01", "r02-h02"} - {strand(lab, fleet, "web")}
+    fleet.connection(third).defineXML(definition(lab, "web")).create()
+    wait_for(lambda: fleet.running().get("web") == third)
+    assert f"vm settle web --on {third}" in listed(lab)[uuid]["last_error"]
+    lab.gangway("vm", "settle", "web", "--on", third)
+    assert not listed(lab)[uuid]["last_error"]
+
+
+def test_a_transient_domain_that_is_returned_can_be_defined_once(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web").undefine()
+    with drain_held(lab, "web", "committed") as (drain, _, destination):
+        fleet.cut_power(destination)
+    drain.wait()
+    assert f"vm settle web --on {SOURCE}" in lab.gangway("events").stdout
+    lab.gangway("vm", "settle", "web", "--on", SOURCE)
+    fleet.connection(SOURCE).lookupByName("web").undefine()
+    assert "is unsettled" in refusal(lab, 2, "settle", "web", "--on", SOURCE)
+
+
+def test_a_host_that_has_lost_only_its_daemon_is_neither_off_nor_forgotten(lab):
+    start(lab, Fleet(lab), "web")
+    lab.command("strike", "kill", SOURCE)
+    assert "its address answers" in lab.gangway("host", "confirm-off", SOURCE, status=1).stderr
+    assert "may still run domains" in lab.gangway("host", "forget", SOURCE, status=1).stderr

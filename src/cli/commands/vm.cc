@@ -129,7 +129,9 @@ void settle(Invocation& invocation, const Options& options) {
   invocation.show(to_json(settled),
                   settled.active()
                       ? fmt::format("{} runs on {}.", options.name, options.host)
-                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`.",
+                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`, "
+                                    "but first check its disks: the definition is as old as its "
+                                    "move, and after a snapshot it names the wrong files.",
                                     options.name, options.host, settled.uuid()));
 }
 

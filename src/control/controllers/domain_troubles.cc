@@ -20,9 +20,20 @@ void give_way_to_namesake(const Records& records, proto::GuestDefinition& domain
     domain.set_name(ledger::unique_name(domain.libvirt()));
 }
 
+// An administrator may have defined it elsewhere, or a later move may have taken it there.
+Names other_owners(const ClusterView& cluster, const proto::MoveRecord& move) {
+  const std::string& uuid = move.domain().definition().libvirt().uuid();
+  Names hosts = cluster.inventory.owners_of(uuid);
+  hosts.erase(move.domain().keeper());
+  std::erase_if(hosts, [&](auto& host) { return cluster.inventory.is_outdated_about(host, uuid); });
+  return hosts;
+}
+
 Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move) {
   const std::string& keeper = move.domain().keeper();
-  const std::string& other = keeper == move.source() ? move.destination() : move.source();
+  const Names owners = other_owners(cluster, move);
+  const std::string& other_end = keeper == move.source() ? move.destination() : move.source();
+  const std::string& other = owners.empty() ? other_end : *owners.begin();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
   give_way_to_namesake(cluster.records, trouble.domain);
   const std::string name = trouble.domain.name();
@@ -55,16 +66,15 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
                 "{0} has it, and fell silent in its move; if {0} has lost power, run `gangway host "
                 "confirm-off {0} && gangway vm settle {1} --on {2}`",
                 keeper, name, other);
+  if (!owners.empty()) {
+    trouble.text += fmt::format(", or both {} and {} will have it", keeper, other);
+  } else if (cluster.racks.unreachable(other)) {
+    trouble.text += fmt::format(
+        "; if {} stays away too, define it on a third host from `gangway vm definition {}`, and "
+        "name that one",
+        other, name);
+  }
   return trouble;
-}
-
-// An administrator may have defined it elsewhere, or a later move may have taken it there.
-bool is_elsewhere(const ClusterView& cluster, const proto::MoveRecord& move) {
-  const std::string& uuid = move.domain().definition().libvirt().uuid();
-  Names hosts = cluster.inventory.owners_of(uuid);
-  hosts.erase(move.domain().keeper());
-  std::erase_if(hosts, [&](auto& host) { return cluster.inventory.is_outdated_about(host, uuid); });
-  return !hosts.empty() || !cluster.records.moving_as(uuid).empty();
 }
 
 bool is_logged(const Records& records, const Event& event) {
@@ -112,8 +122,10 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
     }
     for (const auto& [uuid, move] : latest) {
       if (ledger::is_trial(move->domain().definition())) continue;  // nobody wants it back
-      if (move->domain().keeper() == host && !is_elsewhere(cluster, *move))
-        troubles.push_back(with_lost_keeper(cluster, *move));
+      if (move->domain().keeper() != host || !records.moving_as(uuid).empty()) continue;
+      // A keeper with a move file goes by its verdict when it returns, wherever the domain is then.
+      const Trouble trouble = with_lost_keeper(cluster, *move);
+      if (trouble.can_settle || other_owners(cluster, *move).empty()) troubles.push_back(trouble);
     }
   }
   return troubles;

@@ -101,6 +101,10 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
       }
     }
   }
+  for (const auto& [guest, hosts] : cluster.inventory.doubled()) {
+    if (std::ranges::any_of(hosts, [&](auto& host) { return records.covers(drain, host); }))
+      note(guest, describe_doubled(hosts));
+  }
   for (const Trouble& trouble : find_fenced(cluster)) {
     if (records.covers(drain, trouble.host)) note(trouble.domain.name(), trouble.text);
   }

@@ -150,6 +150,15 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
                                    RackLinks::kTimeout + 2 * cluster.network.failure_timeout())) {
     throw Error(Error::kConflict, "{} is not off: its rack's leader still hears from it", host);
   }
+  // A host whose daemon has died is unreachable too, and its guests run on.
+  const auto has_rebooted = [&] {
+    return value_at(ledger_.hosts.all(), host).record.boot_id() != boot_id;
+  };
+  if (!cluster.fencing.is_known_off(host) && co_await cluster.fencing.knock(host) &&
+      !co_await cluster.term.until(has_rebooted, kRecoveryWait)) {
+    throw Error(Error::kConflict,
+                "{} is not off: its address answers, although its daemon does not", host);
+  }
   co_await cluster.fencing.confirm_off(host, boot_id, actor);
   co_await cluster.term.until(
       [&] { return records_.load(host).guests == 0 || cluster.racks.live(host); }, kRecoveryWait);

@@ -114,6 +114,10 @@ std::string uuid_to_settle(const ClusterView& cluster, const std::string& name) 
 
 const proto::MoveRecord& last_move_of(const ClusterView& cluster, const std::string& guest) {
   const std::string uuid = uuid_to_settle(cluster, guest);
+  // A verdict that a lost host has yet to hear counts, even if the domain has moved on since.
+  const auto rank = [](const proto::MoveRecord& move) {
+    return std::pair(move.domain().source_is_fenced(), move.decided_unix_ms());
+  };
   const proto::MoveRecord* last = nullptr;
   for (const auto& [name, stored] : cluster.ledger.moves.all()) {
     const proto::MoveRecord& move = stored.record;
@@ -121,7 +125,7 @@ const proto::MoveRecord& last_move_of(const ClusterView& cluster, const std::str
     const bool is_meant = uuid.empty() ? move.guest() == guest || ledger::answers_to(domain, guest)
                                        : domain.libvirt().uuid() == uuid;
     if (!is_meant || !move.has_domain()) continue;
-    if (last == nullptr || last->decided_unix_ms() < move.decided_unix_ms()) last = &move;
+    if (last == nullptr || rank(*last) < rank(move)) last = &move;
   }
   if (last != nullptr) return *last;
   throw Error(Error::kNotFound, "no move of a domain {} is unsettled; see `gangway vm list`",

@@ -24,6 +24,16 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
     if (trouble.host == host && trouble.can_settle)
       throw Error(Error::kConflict, "{} needs {}: {}", trouble.domain.name(), host, trouble.text);
   }
+  // Its rack would be called safe to switch off, with these domains in it.
+  const Listing& listing = cluster.inventory.listing(host);
+  const auto runs = [&](const auto& domain) { return listing.has_process_of(domain.first); };
+  if (!cluster.fencing.is_known_off(host) &&
+      (!cluster.inventory.knows(host) || std::ranges::any_of(listing.domains, runs))) {
+    throw Error(Error::kConflict,
+                "{0} may still run domains; drain it, or switch it off and run `gangway host "
+                "confirm-off {0}`",
+                host);
+  }
   for (const std::string& name : cluster.ledger.guests_of(host)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (guest.owner() == host && guest.state() == proto::GuestRecord::DELETING &&

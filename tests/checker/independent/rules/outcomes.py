@@ -26,7 +26,7 @@ def finished_drains_stay(record, story):
     for name, drain in story.drains.items():
         finished = [(call, seen) for call, seen in drain.sightings if seen["state"] == "FINISHED"]
         for call, seen in drain.sightings if finished else []:
-            free = {"not_safe_because"}
+            free = {"not_safe_because", "inactive_domains"}
             if any(reopened(record, story, p, drain.begin) < call.end for p in seen["places"]):
                 free.add("safe_to_switch_off")
             first, later = without_figures(finished[0][1]), without_figures(seen)

@@ -89,6 +89,10 @@ These were changed after an objection, because the documents allow what Gangway 
 - Revoking a certificate cuts connections, so hosts may not answer for a moment.
 - A domain gets another name if Gangway still lists an earlier one under its own.
 - `doctor` finds a problem with a place that is being drained, and `uncordon` refuses it.
+- A paused drain lets a restore have the default cap.
+
+One objection is left. A domain that `virsh migrate` moved a second after its boot arrived with other memory, by its own log. That was QEMU's own migration,
+and no move of Gangway's had touched that process. The cause was not traced, and the model still objects to it.
 
 ## Not covered
 

@@ -52,3 +52,26 @@ The last figure is a sum of two runs, and leaves little to spare. A slower machi
 **A test that could not pass on 2 cores.** `ManyHosts.ClaimTheSamePagesAtTheSameMoment` made six moves wait for each other on threads of the compute pool,
 which has one thread for each core. It hung every time on 2 or 5 cores, and passed on 6. The moves now wait one step earlier, in the pool for blocking calls.
 With `grant-a-claim-twice.patch` the test still fails, 4 times of 4. `make test-long` has not been run on 2 cores.
+
+## CI in 20 minutes on 32 cores
+
+**The problem.** CI took 30 minutes. Its phases ran one after another, and each left cores idle. These figures are from a machine that had other work, at load averages of 30 to 100.
+
+| phase | what limits it |
+|---|---|
+| the long end-to-end tests | 10,300 s of labs, eight at a time. A lab uses 0.8 to 0.95 cores, so three quarters of the machine were idle |
+| clang-tidy | 19 CPU seconds for each of 375 files, by a sample of 12. No check has more than 8% of that: all of them walk the libraries' headers |
+| `make test` | the emulated KVM host, which takes 377 s. The next longest test takes 51 s |
+| the long unit tests | one exploration of 132 s on one core |
+
+| change | effect |
+|---|---|
+| One build of everything. Sixteen long labs at once, beside `make test` | the long labs took 729 s, and every test had ended after 1,085 s. clang-tidy, which began at 872 s, had then done under half of its files |
+| clang-tidy 22, which skips system headers. It has to parse them, since it cannot read clang 19's precompiled header | all files: 3,500 CPU seconds, from about 7,100. Five checks that 19 did not have are off |
+| clang-tidy starts after the build, at the lowest priority. The known issues follow `make test` | not measured by itself |
+
+**A wrong guess.** We took labs to be mostly waiting, and planned for more of them. Their guests and the tests' polling use nearly a core each.
+We also tried clang-tidy without the precompiled header's source, which took one file from 23 s to 4. But several files rely on its includes.
+
+**Not done.** The simulator's long runs still have the machine before any lab starts. Each takes every core, and would starve a lab.
+Starting the longest labs first would save at most 85 s, and needs a list of times that somebody keeps current.

@@ -1,0 +1,113 @@
+"""Starts the controller: the database, the message queue, and OpenStack's central services."""
+
+import sys
+
+from gangway_lab import linux
+
+from . import settings
+from .api import CINDER, GLANCE, KEYSTONE, LOGIN, NEUTRON, NOVA, PLACEMENT, REGION
+from .api import Api, wait_for_port
+from .site import CONTROLLER, Compute, Site
+
+_MARIADB_PORT = 3306
+_RABBITMQ_PORT = 5672
+
+
+def start(site: Site) -> None:
+    """Returns once every interface accepts connections."""
+    site.start("memcached", "memcached", "--user=root", "--threads=1")
+    _start_queue(site)
+    _start_database(site)
+    steps = (_keystone, _placement, _glance, _neutron_tables, _cinder, _nova_tables)
+    linux.in_parallel(lambda step: step(site), steps, threads=len(steps))
+    # These look Placement up as they start.
+    site.start("neutron-server", "neutron-server", settings.option(site, "neutron"))
+    for part in ("conductor", "scheduler", "api_os_compute"):
+        start_service(site, "nova", part)
+    for service in (GLANCE, NEUTRON, CINDER, NOVA):
+        wait_for_port(site, service.port)
+
+
+def start_service(site: Site, project: str, part: str, on: Compute | None = None) -> None:
+    """Calls the service's entry point. Debian's libraries come without the scripts for that."""
+    code = f"import {project}.cmd.{part} as service; raise SystemExit(service.main())"
+    config = settings.option(site, project, on)
+    site.start(f"{project}-{part}", sys.executable, "-c", code, config, on=on)
+
+
+def manage(site: Site, project: str, *arguments: str) -> None:
+    site.run(f"{project}-manage", settings.option(site, project), *arguments)
+
+
+def _start_queue(site: Site) -> None:
+    config = site.etc / "rabbitmq.conf"
+    config.write_text("loopback_users.guest = false\n")
+    site.start("epmd", "epmd")
+    site.start(
+        "rabbitmq",
+        "env",
+        f"RABBITMQ_CONFIG_FILE={config}",
+        f"RABBITMQ_ENABLED_PLUGINS_FILE={site.etc}/rabbitmq-plugins",
+        f"RABBITMQ_MNESIA_BASE={site.state}/rabbitmq",
+        "RABBITMQ_LOGS=-",
+        # By default Erlang has a thread for each core, and they spin while idle.
+        "RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS=+S 1 +sbwt none +sbwtdcpu none +sbwtdio none",
+        "/usr/lib/rabbitmq/bin/rabbitmq-server",
+    )
+
+
+def _start_database(site: Site) -> None:
+    # The tables are in memory, since making them takes thousands of syncs.
+    data = site.lab.memory / "mariadb"
+    options = ("--no-defaults", "--user=root", f"--datadir={data}", "--innodb-log-file-size=16M")
+    site.run("mariadb-install-db", *options)
+    access = ("--skip-grant-tables", "--skip-name-resolve", "--socket=/run/mariadb")
+    site.start("mariadb", "mariadbd", *options, *access, "--max-connections=500")
+    wait_for_port(site, _MARIADB_PORT)
+    script = ";".join(f"CREATE DATABASE {name} CHARSET utf8" for name in settings.DATABASES)
+    site.run("mariadb", "--no-defaults", f"--host={CONTROLLER}", f"--execute={script}")
+
+
+def _keystone(site: Site) -> None:
+    manage(site, "keystone", "db_sync")
+    manage(site, "keystone", "fernet_setup", "--keystone-user=root", "--keystone-group=root")
+    first = {"password": LOGIN["password"], "region-id": REGION}
+    first |= {"public-url": KEYSTONE.url(), "internal-url": KEYSTONE.url()}
+    manage(site, "keystone", "bootstrap", *(f"--bootstrap-{k}={v}" for k, v in first.items()))
+    site.start("keystone", "keystone-wsgi-public", f"--port={KEYSTONE.port}")
+    wait_for_port(site, KEYSTONE.port)
+    api = Api(site)
+    for service in (PLACEMENT, GLANCE, NEUTRON, CINDER, NOVA):
+        entry = api.create(KEYSTONE, "/services", name=service.kind, type=service.kind)
+        place = {"service_id": entry["id"], "region_id": REGION, "url": service.url()}
+        for interface in ("public", "internal"):
+            api.create(KEYSTONE, "/endpoints", interface=interface, **place)
+
+
+def _placement(site: Site) -> None:
+    manage(site, "placement", "db", "sync")
+    site.start("placement", "placement-api", f"--port={PLACEMENT.port}")
+    wait_for_port(site, PLACEMENT.port)
+
+
+def _glance(site: Site) -> None:
+    manage(site, "glance", "db", "sync")
+    start_service(site, "glance", "api")
+
+
+def _neutron_tables(site: Site) -> None:
+    site.run("neutron-db-manage", settings.option(site, "neutron"), "upgrade", "heads")
+
+
+def _cinder(site: Site) -> None:
+    manage(site, "cinder", "db", "sync")
+    wait_for_port(site, _RABBITMQ_PORT)
+    for part in ("api", "scheduler", "volume"):
+        start_service(site, "cinder", part)
+
+
+def _nova_tables(site: Site) -> None:
+    manage(site, "nova", "api_db", "sync")
+    manage(site, "nova", "cell_v2", "map_cell0")
+    manage(site, "nova", "cell_v2", "create_cell")
+    manage(site, "nova", "db", "sync")

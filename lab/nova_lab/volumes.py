@@ -1,0 +1,66 @@
+"""The lab's storage for Cinder. Each volume is a loop device, at the same path on every host.
+
+cinder-volume holds each device open. The kernel frees it when its last user ends, so none can be
+left behind, and no volume outlives that service.
+"""
+
+import os
+import stat
+from pathlib import Path
+from typing import Any
+
+from cinder.volume.driver import CONF, VolumeDriver  # type: ignore[import]
+
+from gangway_lab import linux
+from gangway_lab.libvirt_host import QEMU_USER_ID
+
+
+class LoopDriver(VolumeDriver):  # type: ignore[misc]
+    def do_setup(self, context: object) -> None:
+        self._folder = Path(CONF.state_path)
+        self._held: dict[str, int] = {}
+
+    def check_for_setup_error(self) -> None:
+        self._folder.mkdir(exist_ok=True)
+
+    def get_volume_stats(self, refresh: bool = False) -> dict[str, str]:
+        return {
+            "volume_backend_name": "lab",
+            "vendor_name": "Gangway",
+            "driver_version": "1",
+            "storage_protocol": "local",
+            "total_capacity_gb": "unknown",
+            "free_capacity_gb": "unknown",
+        }
+
+    def create_volume(self, volume: Any) -> None:
+        path = self._folder / volume.id
+        path.touch()
+        os.truncate(path, volume.size * 2**30)
+        device = linux.tool("losetup", "--find", "--show", path).strip()
+        self._held[volume.id] = os.open(device, os.O_RDONLY)
+        linux.tool("losetup", "--detach", device)
+        path.unlink()
+        os.mknod(path, stat.S_IFBLK | 0o600, os.stat(device).st_rdev)
+        os.chown(path, QEMU_USER_ID, QEMU_USER_ID)
+
+    def delete_volume(self, volume: Any) -> None:
+        (self._folder / volume.id).unlink(missing_ok=True)
+        if volume.id in self._held:
+            os.close(self._held.pop(volume.id))
+
+    def initialize_connection(self, volume: Any, connector: object) -> dict[str, object]:
+        path = self._folder / volume.id
+        return {"driver_volume_type": "local", "data": {"device_path": str(path)}}
+
+    def terminate_connection(self, volume: object, connector: object, **options: object) -> None:
+        """Every host always has the device. So there is nothing to undo, and nothing to export."""
+
+    def create_export(self, context: object, volume: object, connector: object) -> None:
+        pass
+
+    def ensure_export(self, context: object, volume: object) -> None:
+        pass
+
+    def remove_export(self, context: object, volume: object) -> None:
+        pass

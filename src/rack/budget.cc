@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kWindow = 1s;
 constexpr Duration kResolution = 1ms;
 constexpr Duration kGrantLength = 3ms;  // of the uplink's time
+// A grant's own messages put about 320 bytes on the core, so one below this size may be twice as
+// long. At 25 Mbps they took 3.5% of all bytes otherwise (journal/budget.md).
+constexpr double kSmallGrant = 32 * kKiB;
 constexpr Duration kBurst = 12ms;
 constexpr Duration kIdleAveragedOver = 50ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
@@ -63,7 +66,8 @@ void Budget::update_rate() {
 }
 
 uint64_t Budget::largest_grant() const {
-  return std::max<uint64_t>(rate_ * to_seconds(kGrantLength), kGrantOnThinCaps);
+  const double usual = rate_ * to_seconds(kGrantLength);
+  return std::max<uint64_t>(std::clamp(kSmallGrant, usual, 2 * usual), kGrantOnThinCaps);
 }
 
 // An eighth is free even while another rack holds all that it may.

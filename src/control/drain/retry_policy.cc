@@ -16,7 +16,7 @@ constexpr Duration kAvoidance = 10s;
 }  // namespace
 
 bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed) {
-  const bool same_host = std::exchange(last_destination, move.destination()) == move.destination();
+  last_destination = move.destination();
   if (move.abort_cause() == proto::MoveRecord::CANCELLED) return false;
   last_failure = move.reason();
   const bool device_wrote = move.abort_cause() == proto::MoveRecord::DEVICE_WROTE;
@@ -30,7 +30,7 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
   } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || was_undone ||
-             ((same_host || !failed_hosts_.empty()) && !device_wrote)) {
+             (!device_wrote && std::exchange(has_had_fault_, true))) {
     if (!has(failed_hosts_, move.destination()))
       not_before = std::min(not_before, now() + kBackoffBetweenHosts);
     // An undone handover counts twice, so that the last one is tried in another rack.
@@ -74,7 +74,7 @@ bool RetryPolicy::given_up() const {
 }
 
 std::string RetryPolicy::why_given_up() const {
-  if (is_unmovable_) return last_failure;
+  if (is_unmovable_) return last_failure.empty() ? "its host gave no reason" : last_failure;
   if (overruns < kMaxOverruns) {
     return fmt::format("{} attempts failed, the last {} alone ({})", attempts, solo_failures_,
                        last_failure);

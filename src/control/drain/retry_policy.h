@@ -39,6 +39,7 @@ class RetryPolicy {
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
   uint32_t device_writes_ = 0;
   uint32_t undone_handovers_ = 0;
+  bool has_had_fault_ = false;  // the first is not held against its destination
   bool is_unmovable_ = false;
 };
 

@@ -45,5 +45,23 @@ TEST(RetryPolicy, GivesUpOnAGuestAfterThreeUndoneHandovers) {
   EXPECT_EQ(retry.why_given_up(), move.reason());
 }
 
+TEST(RetryPolicy, CountsFaultsThoughEachPlanChoosesAnotherHost) {
+  proto::MoveRecord move;
+  RetryPolicy retry;
+  for (const char* host : {"b1", "b2", "b3"}) {
+    move.set_destination(host);
+    retry.note_abort(move, false, true);
+  }
+  EXPECT_THAT(retry.failed_hosts(), testing::ElementsAre("b2", "b3"));
+}
+
+TEST(LeavingGuest, IsRefusedEvenIfItsHostGivesNoReason) {
+  proto::MoveRecord move;
+  move.set_abort_cause(proto::MoveRecord::UNMOVABLE);
+  LeavingGuest guest{.stage = Stage::kWaiting};
+  guest.note_abort(move, true);
+  EXPECT_NE(guest.refusal(), "");
+}
+
 }  // namespace
 }  // namespace gangway::control

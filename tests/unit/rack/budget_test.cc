@@ -238,5 +238,12 @@ TEST(Budget, IsIdleBetweenBurstsAlthoughTheirAsksWait) {
   EXPECT_NEAR(mean_idle_share(100), 0, 0.02);
 }
 
+TEST(Budget, GrantsOnAThinCapAreWorthTheirMessages) {
+  constexpr double kMessageBytes = 320;
+  Budget budget;
+  budget.set_cap(25'000'000);
+  EXPECT_LT(kMessageBytes / budget.largest_grant(), 0.02);
+}
+
 }  // namespace
 }  // namespace gangway::rack

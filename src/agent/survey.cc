@@ -18,6 +18,7 @@ using Samples = absl::flat_hash_set<uint32_t>;
 
 constexpr double kMaxOutdatedShare = 0.05;  // a quarter of the error that a plan may have
 // For one answer. A drain waits only a second for the first, which has the forecasts too.
+constexpr Duration kMaxFirstHashing = 100ms;
 constexpr Duration kMaxHashing = 300ms;
 constexpr Duration kMaxTiming = 500ms;
 
@@ -117,7 +118,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   const Samples wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
   std::vector<std::pair<guest::LocalGuest*, proto::GuestSurvey>> described;
-  const Time deadline = now() + kMaxHashing;
+  const Time deadline = now() + (request.continued() ? kMaxHashing : kMaxFirstHashing);
   const auto look_at = [&](guest::LocalGuest& local_guest, const std::string& name) -> Task<> {
     const Semaphore::Permit permit = co_await local_guest.lock();
     if (!name.empty()) {

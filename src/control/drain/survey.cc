@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kTimeout = 4s;
 // A host needs about 6 s to hash 160 GiB that are all new, and a dry run must end within 30 s.
 constexpr double kMaxHashingSeconds = 15;
-constexpr Duration kMinHashing = 500ms;  // any drain waits for two answers
+constexpr Duration kMinHashing = 500ms;  // however short the drain
 
 // A guest that should have this many samples, and has none, has not been hashed.
 constexpr double kSurelySampled = 16;

@@ -9,8 +9,7 @@ constexpr Duration kMinDelay = 2s;  // between turns
 constexpr Duration kMaxDelay = 20s;
 // Pages that have been hashed are read again in a circle. This takes 0.05% of one core.
 constexpr double kPagesReadPerSecond = 512;
-constexpr size_t kPagesInStep = 2048;         // for which a move may have to wait
-constexpr size_t kPagesInHurriedStep = 8192;  // 16 ms of one core
+constexpr size_t kPagesInStep = 2048;  // for which a move may have to wait
 constexpr size_t kMaxPagesInSample = 512;
 constexpr size_t kPagesForEachSample = 256;
 constexpr size_t kMinChangedWhenBusy = 8;  // of the sample
@@ -144,7 +143,7 @@ Task<bool> hash_stale_pages(LocalGuest& guest, Time deadline) {
   size_t page = guest.stale().find_first();
   do {
     std::vector<PageNumber> due;
-    for (; page != kEnd && due.size() < kPagesInHurriedStep; page = guest.stale().find_next(page)) {
+    for (; page != kEnd && due.size() < kPagesInStep; page = guest.stale().find_next(page)) {
       if (!guest.tracker().is_hot(page)) due.push_back(page);
     }
     co_await hash(guest, due, sweeping());

@@ -113,3 +113,16 @@ The fullest second, as a share of the cap. One run each, on a busy machine:
 
 **The price** is about 1% of a cap of 100 Mbps in such a rack, and 0.1% of 1 Gbps. The calls used to live in the reserve, and are now
 paid for beside it. The reserve could shrink, but only after a long campaign of the simulator at its thin caps. The drains were not timed on an idle machine.
+
+## Grants on a thin cap
+
+Eight small domains at 25 Mbps failed the audit's allowance for headers and control messages in two runs, by 0.3 and 1.0 MB of about 11.
+Our first guess was the firmware in each device state. With that gone, a run still used 99.4% of the allowance. A capture on the uplink then showed
+4.5 MB between the two racks' leaders: about 320 bytes for each grant, and a grant of 3 ms was only 9 kB.
+
+| one run each | outside the pages, MB | allowed | the drain, s | worst pause, ms |
+|---|---|---|---|---|
+| grants of 3 ms | 11.25 | 11.31 | 46.6 | 113 |
+| **up to 6 ms, while that is under 32 KiB** | 10.00 | 11.33 | 45.8 | 111 |
+
+Nothing changes below about 12 Mbps or above 87. Longer grants would save more, but a paused guest waits behind one at each message. They were not tried.

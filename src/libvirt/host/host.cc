@@ -184,7 +184,11 @@ class Host final : public guest::DomainHost {
 
   void install_hook() override {
     const std::lock_guard lock(installing_);
-    if (write_start_hook()) is_hook_new_ = true;
+    if (write_start_hook()) {
+      is_hook_new_ = true;
+      reload_libvirtd();  // at once, since the list may wait. A libvirtd that is starting ignores
+                          // it
+    }
     if (!is_hook_new_) return;
     list();  // if it throws, the next call tries again
     reload_libvirtd();

@@ -3,7 +3,7 @@
 ## The problem
 
 Deleting the restarts of domains removed about 10,000 lines of tests, and changed many more. A test of that feature may also have been the only test of something that stays.
-And a fault test may not get easier. So a reviewer who wrote none of it read the changes to `tests/`, `lab/`, `.ci/` and the Makefile since `872b4a4a`.
+And a fault test may not get easier. So a reviewer who wrote none of it read the changes to `tests/`, `lab/`, `.ci/` and the Makefile from `872b4a4a` to `6a2769b6`.
 **The verdicts here are model-labelled.**
 
 Every changed test, audit rule and excuse was read in full, and so was every deleted unit, integration and end-to-end test.
@@ -43,11 +43,13 @@ With 400 put back, the first run took 105%, on a very busy machine. That case is
 | The year of maintenance lets a restore pass a paused drain's cap | The documents of `872b4a4a` already said so. The checker was wrong |
 | Tests hold a commit up by killing a daemon, and not the mirror | A domain's commit waits for no mirror |
 | A domain that may have run stays paused after Finish | It cannot be told from one that was suspended. One that has not run must still be resumed |
+| The simulator lets a list lack the domains of a host that it warns of, and a returned domain miss its autostart | The first is promise K5. The second would be a boot from a copy, which it now forbids |
 | The test of a host that does not know a question is gone | No release that can join lacks it |
 
 ## What the tests now excuse
 
-- **The simulator checks little of a domain that others migrated on before the commit, if the destination then loses power.** Such a domain can run twice.
-- **An edit at the destination before the commit may be lost** if that host loses power and is confirmed off. The simulator changes no autostart in that time.
+- **The simulator checks little of a domain that others migrated on before the commit, if its new host may be confirmed off too.** Such a domain can run twice, as an open script shows.
+- **An edit at the destination before the commit may be lost** if that host loses power and is confirmed off. The simulator had excused every later edit of such a domain too.
+  It now excuses only that one, and 1,000 seeds pass. It changes no autostart in that time; an open script shows why.
 - **Nothing puts libvirt's hook back at boot.** If it is removed while the source's daemon is down in a move, and that host reboots, autostart can start a second copy.
   The deleted tests of the guard's spare hook had covered that too. This was found by reading, and has no test.

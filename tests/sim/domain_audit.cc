@@ -30,7 +30,12 @@ void check_places() {
     if (!domain.qemu->is_the_guest()) continue;
     require(libvirtd(*domain.qemu->machine).definitions.contains(uuid),
             "promise 3: {} is not defined where it runs", domain.name);
-    if (domain.may_be_off && !is_fenced(*domain.qemu->machine, uuid)) domain.may_be_off = false;
+    if (!(domain.may_be_off || domain.may_lose_edit) || is_fenced(*domain.qemu->machine, uuid))
+      continue;
+    // An excuse ends with the move that it was for.
+    domain.may_be_off = false;
+    if (std::exchange(domain.may_lose_edit, false))
+      domain.definition.version = libvirtd(*domain.qemu->machine).definitions.at(uuid).version;
   }
   world().after(20ms, nullptr, check_places);
 }

@@ -51,8 +51,10 @@ void lose_power(Machine& machine) {
     const bool may_win =
         record && record->move().destination() == machine.name && domain.qemu->hold;
     domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
-    domain.may_lose_edit |= is_winner;
     if (!record || !record->has_uncommitted()) continue;
+    const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
+    domain.may_lose_edit |=
+        is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
     const Machine& last = *domain.qemu->machine;
     const bool may_count_as_off = &last == &machine || (is_winner && last.boots > 0);
     domain.is_untraceable |=

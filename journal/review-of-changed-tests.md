@@ -25,7 +25,7 @@ Most losses had one cause: a test used a domain only as its example, and the cod
 | A forged definition in the store is refused outside a move. The way to it is now `vm settle` | `test_hostile_offers.py` |
 | Five open scripts and one expected failure named no promise, so the checker could call I2 kept | `checker/test_known.py` |
 
-The promise list had not withdrawn the part of C8 that reboots a domain. It now has. It withdraws nothing that still holds.
+The promise list had not withdrawn the part of C8 that reboots a domain. It now has, and it says that rule 27 lets a finished drain's inactive domains change, which E11 does not. It withdraws nothing that still holds.
 
 ## One easier test hid a bug
 

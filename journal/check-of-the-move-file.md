@@ -60,12 +60,17 @@ The last column is as of de664b38.
 | 12 | `silent_hosts` lacks a host whose libvirtd hangs, and one that was confirmed off and has booted without its daemon | **open**. Neither host is called safe |
 | 13 | A drained host dies while a domain waits for its turn. The drain exits with 0, and nothing names that domain | **open** |
 | 14 | A domain that was started just as `vm settle` defined it lost its autostart | changed in bec7cdff; not tried again |
-| 15 | Autostart that was switched off just after an arrival was switched on again | narrowed in b9888948; not seen since |
+| 15 | Autostart that was switched off just after an arrival was switched on again | narrowed in b9888948, but **open** |
 | 16 | Four seconds after all daemons had restarted, a list lacked three running domains, and named no silent host. The next was right | **open** |
 
 These held, on libvirt 9.0: 18 odd names through a drain, labels and a reboot with all daemons down; three namesakes in one drain that lost its coordinator;
 a blackout at four moments of a move, with no daemon afterwards; `virsh resume` at both ends while the store was stopped; a source that returned after
 23 more drains and `host forget`; `drain --to`; the removed settings; and about 50 bad requests to the commands and the API.
+
+## After the last fixes
+
+A fifth campaign ran on de664b38, with libvirt 9.0: 32 drains, 50 faults, 192 committed and 106 aborted moves, 470 resumes and 1,786 requests.
+The judge objected once, to find 15: autostart that was switched off 30 ms after a resume came back.
 
 ## Wrong guesses
 

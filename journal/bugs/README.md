@@ -14,9 +14,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
-- **Open:** [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
-- **Partly fixed:** [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
+- Gone with its feature: [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
+- Gone with its feature: [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
@@ -53,7 +53,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
-- **Partly fixed:** [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -67,6 +66,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
+- [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
@@ -75,8 +75,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A restart starts a guest that runs already (`doubled`)
 
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
-- **Open:** [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
-- **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
+- Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
+- Gone with its feature: [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
@@ -89,9 +89,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that is stopped in a backup is started beside its copy on a host that the backup lacks](stopped-guest-of-a-backup-is-started-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
 - [A host that is lost as it takes a domain up keeps a definition that can start a second copy](host-without-a-note-keeps-a-definition.md)
+- [A host whose address answers is confirmed off](host-that-answers-is-confirmed-off.md)
 - [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
 - [A source lets its kept definition start while the guest runs elsewhere](only-definition-loses-its-guard.md)
+- [A stranded domain that is defined on a third host seems settled](domain-defined-elsewhere-seems-settled.md)
 - [After a backup is accepted, a guest on a host that was added since runs twice](backup-doubles-a-guest-on-a-host-that-it-lacks.md)
 - [After a backup is accepted, a host that returns boots a domain that was restarted elsewhere](returning-host-vouches-against-a-backup.md)
 - [After a start that has failed, the guard lets anybody start the domain](failed-start-leaves-its-permit.md)
@@ -103,17 +105,18 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
 - [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
 - [`vm reboot` also lets the next restart pass a silent host](vm-reboot-opens-the-gate-for-the-next-loss.md)
+- [`vm settle` defines a domain whose move had ended well](settle-brings-back-a-settled-domain.md)
 
 ## A domain is booted from the wrong state (`boot`)
 
-- **Open:** [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
-- **Partly fixed:** [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
-- **Partly fixed:** [A host that has been set up anew boots an old definition](reinstalled-host-boots-an-old-definition.md)
-- **Partly fixed:** [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
-- **Partly fixed:** [A host with an old disk boots its domain in spite of its own mark](old-disk-boots-past-a-mark.md)
-- **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
-- **Partly fixed:** [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
-- **Partly fixed:** [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
+- Gone with its feature: [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
+- Gone with its feature: [A host that has been set up anew boots an old definition](reinstalled-host-boots-an-old-definition.md)
+- Gone with its feature: [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
+- Gone with its feature: [A host with an old disk boots its domain in spite of its own mark](old-disk-boots-past-a-mark.md)
+- Gone with its feature: [A restart boots a domain on its base image](restart-boots-the-base-image.md)
+- Gone with its feature: [A snapshot that is under way as an arrived domain is defined is forgotten at its next boot](snapshot-under-way-as-a-domain-is-defined.md)
+- Gone with its feature: [A transient domain's own host boots a stale overlay after a commit into a block volume](own-host-boots-a-stale-overlay-on-a-block-volume.md)
+- Gone with its feature: [After a commit that the store has not heard of, the stale overlay is booted](stale-overlay-is-booted-after-a-commit.md)
 - [A daemon that is restarted while its host is cut off marks no change](restarted-daemon-marks-no-change.md)
 - [A daemon that is restarted while its host is cut off marks the wrong disks](restarted-daemon-marks-the-new-disks.md)
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
@@ -180,13 +183,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
-- **Partly fixed:** [A destination's next daemon resumes a domain that others have resumed and suspended](suspend-after-finish-is-undone.md)
 - **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
 - [A SCSI disk that is grown during a move has its old size afterwards](resized-disk-keeps-its-old-size.md)
 - [A `before_move` hook outlives its daemon, and acts after the last `after_move`](hook-outlives-its-daemon.md)
 - [A `virsh suspend` just after the quiet stop is undone](suspend-after-the-quiet-stop-is-undone.md)
 - [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
+- [A destination's next daemon resumes a domain that others have resumed and suspended](suspend-after-finish-is-undone.md)
 - [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
 - [A drain refuses for good a domain that `virsh migrate` has paused](anothers-migration-is-taken-for-a-lasting-obstacle.md)
@@ -227,8 +230,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The store is erased or stays down (`store`)
 
-- **Open:** [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
-- **Open:** [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
+- Gone with its feature: [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A certificate that only the second list revokes can still write to the store](etcd-reads-only-the-first-revocation-list.md)
@@ -244,6 +246,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A member votes with a disk that was rolled back by a moment](disk-rolled-back-by-a-moment-votes.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
 - [A replaced control host and its successor remove each other from the store](replaced-control-host-evicts-its-successor.md)
+- [A revoked control host stays a member of the store](revoked-control-host-stays-in-the-store.md)
 - [After `--abandon` has been run by hand, the service's next start stops the store](service-takes-a-run-by-hand-for-a-rollback.md)
 - [After a revocation, the loss of one more control host stops the store for good](revocation-and-a-loss-stop-the-store.md)
 - [An `uncordon` by an older coordinator leaves an unreadable record](older-release-uncordons-into-an-unreadable-record.md)
@@ -310,17 +313,18 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
-- **Open:** [A rack is called safe while the spare copy of a committed move is paused there](safe-with-a-spare-copy-left.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
 - [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
 - [A host that has been forgotten is called safe](forgotten-host-is-called-safe.md)
 - [A host that is off through two losses of the store ends the wait for missing hosts](mark-of-an-earlier-loss-ends-the-wait.md)
+- [A host that runs domains is forgotten, and its rack is called safe](host-with-domains-is-forgotten.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
 - [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
+- [A rack is called safe while the spare copy of a committed move is paused there](safe-with-a-spare-copy-left.md)
 - [A rack is called safe with a member of the store whose control daemon has never run](member-without-settings-is-in-no-rack.md)
 - [A rack that the store needs is called safe if its hosts are being drained](rack-joins-a-drain-of-its-hosts.md)
 - [A replaced control host hides its successor's rack](replaced-control-host-hides-its-successors-rack.md)
@@ -339,19 +343,18 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
-- **Open:** [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
-- **Open:** [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
-- **Open:** [A host refuses its own domain after a backup that it could not publish](unpublished-backup-keeps-a-domain-down.md)
-- **Open:** [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
-- **Open:** [After an upgrade, a host refuses its own transient domain](old-note-keeps-a-transient-domain-down.md)
-- **Open:** [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
-- **Partly fixed:** [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
-- **Partly fixed:** [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
-- **Partly fixed:** [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
-- **Partly fixed:** [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
-- **Partly fixed:** [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
-- **Partly fixed:** [Open web pages delay a guest's restart while a drained rack is off](web-pages-delay-a-restart.md)
-- **Partly fixed:** [`virsh suspend` in a pull backup keeps a domain from being restarted](suspend-in-a-pull-backup-keeps-a-domain-down.md)
+- Gone with its feature: [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
+- Gone with its feature: [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
+- Gone with its feature: [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
+- Gone with its feature: [A failed define at a restart leaves a QEMU that libvirt has forgotten](failed-define-orphans-a-restart.md)
+- Gone with its feature: [A host refuses its own domain after a backup that it could not publish](unpublished-backup-keeps-a-domain-down.md)
+- Gone with its feature: [A host that returns with a much older disk refuses its own domain](old-disk-refuses-its-own-domain.md)
+- Gone with its feature: [A loss of power during `virsh blockcommit` keeps a domain down](commit-into-a-base-keeps-a-domain-down.md)
+- Gone with its feature: [A pull backup that first copies zeros keeps a domain from being restarted](backup-that-begins-with-zeros-keeps-a-domain-down.md)
+- Gone with its feature: [A transient domain over a block volume is refused by its own host](own-host-refuses-a-block-volume.md)
+- Gone with its feature: [After an upgrade, a host refuses its own transient domain](old-note-keeps-a-transient-domain-down.md)
+- Gone with its feature: [Open web pages delay a guest's restart while a drained rack is off](web-pages-delay-a-restart.md)
+- Gone with its feature: [`virsh suspend` in a pull backup keeps a domain from being restarted](suspend-in-a-pull-backup-keeps-a-domain-down.md)
 - [A CD that is not in its definition keeps a domain down](deleted-cd-keeps-a-domain-down.md)
 - [A `virsh migrate` that ends just as its copy is taken for abandoned kills the guest](finishing-migration-is-killed-as-abandoned.md)
 - [A disk that only the definition has keeps a domain down](disk-of-the-next-boot-keeps-a-domain-down.md)
@@ -375,6 +378,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
 - [A probe is believed again, and no event says so](probe-is-believed-again-without-an-event.md)
 - [A probe that has once been wrong leaves a dead host's guests listed as running](mended-probe-is-never-believed-again.md)
+- [A restart circles among five hosts](restart-circles-among-five-hosts.md)
 - [A restart on a host with a nearly full disk waits there for ever](full-disk-keeps-a-restart-paused.md)
 - [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
 - [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
@@ -399,10 +403,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 - [Forgetting a silent host drops the records of its running domains](forgotten-host-takes-its-running-domains-along.md)
 - [Looking for deleted overlays hangs a drain, and forgets overlays that are kept](search-for-deleted-overlays-does-harm.md)
+- [Renamed hosts that get their names back leave an image out of reach](names-given-back-leave-an-image-out-of-reach.md)
 - [The end of a backup on a host that is cut off keeps its domain down](end-of-a-backup-is-marked-as-a-change.md)
 - [The note of a stop outlasts a start that the hook has missed](note-of-a-stop-outlasts-a-start.md)
 - [What a broken `virsh migrate` leaves on its destination keeps a lost domain down](abandoned-incoming-copy-keeps-a-domain-down.md)
 - [`gangwayd leave` drops a domain that its host was only to start](leave-drops-a-booting-domain.md)
+- [`vm reboot` lapses while the guest's starts fail](vm-reboot-lapses-while-starts-fail.md)
 
 ## A guest stays paused or throttled (`paused`)
 
@@ -412,21 +418,24 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest stays throttled while its destination cannot reach the store](throttle-stays-while-the-pause-cannot-be-prepared.md)
 - [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
 - [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
+- [A move stops a guest whose storage has stalled](stalled-storage-freezes-a-moving-guest.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
+- [An arriving domain holds up other moves, under libvirt 11](arriving-domain-holds-up-other-moves.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
-- **Open:** [A drain whose handovers are all undone gives up late](undone-handovers-keep-a-drain-running.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
+- [A drain gives up without trying the healthy hosts](drain-tries-only-a-few-hosts.md)
+- [A drain whose handovers are all undone gives up late](undone-handovers-keep-a-drain-running.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
@@ -443,10 +452,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
-- **Partly fixed:** [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
-- **Partly fixed:** [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
+- Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
+- Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
+- [A backup is reported as a libvirtd that does not answer](backup-is-blamed-on-libvirtd.md)
 - [A client that follows the events misses some](follower-misses-events.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
@@ -457,11 +466,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A drain sends guests into a rack that was to be emptied](to-swallows-places.md)
 - [A drain that has finished as safe is not safe for a moment](finished-drain-is-not-safe-for-a-moment.md)
 - [A drain turns a disk's error into a user's suspension](disk-error-becomes-a-suspension.md)
 - [A drain whose client has gone starts late, and undoes an uncordon](slow-drain-request-undoes-an-uncordon.md)
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
 - [A drain's metrics vanish when the next drain begins](next-drain-hides-the-metrics.md)
+- [A drain's summary does not say that pauses passed the limit](summary-omits-late-pauses.md)
 - [A dry run during a drain counts the images of moving guests twice](dry-run-counts-a-moving-guests-disk-twice.md)
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
 - [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
@@ -469,9 +480,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
 - [A later answer omits a domain that was defined since the drain](later-answer-omits-a-new-definition.md)
+- [A member of the store counts as down while the lead passes to another](member-counts-as-down-as-the-lead-passes.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
+- [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
+- [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
@@ -483,10 +497,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
 - [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
+- [An unfinished Prepare is taken for a definition](unfinished-prepare-is-taken-for-a-definition.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
+- [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
 - [The dry run and the doctor miss a silent host that has no guest](dry-run-misses-a-silent-empty-host.md)
@@ -520,31 +536,33 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
 - [`vm reboot` of a running guest succeeds, and does nothing](vm-reboot-succeeds-and-reboots-nothing.md)
 - [`vm reboot` takes an automatic restart for its own](vm-reboot-takes-a-restart-for-its-own.md)
+- [`vm settle` gives a stranded domain an empty TPM](settle-gives-an-empty-tpm.md)
 
 ## The cap is passed (`cap`)
 
-- **Open:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
-- **Open:** [`--cpu` holds on average, and not in each second](cpu-limit-is-passed-in-a-second.md)
-- **Partly fixed:** [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
-- **Partly fixed:** [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
-- **Partly fixed:** [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
+- **Partly fixed:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
 - [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
+- [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
+- [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - [A long request to the ledger leaves faster than its grant allows](long-request-passes-its-grant.md)
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
+- [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
 - [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
 - [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
+- [`--cpu` holds on average, and not in each second](cpu-limit-is-passed-in-a-second.md)
 
 ## Pages cross twice (`resends`)
 
-- **Partly fixed:** [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
-- **Partly fixed:** [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
+- **Open:** [Off-rack replicas of two logs repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
+- [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
+- [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
 - [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)
 - [Pausing a drain throws away pages that have crossed](pause-throws-away-pages-that-have-crossed.md)
 

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kSlow = 250ms;
 constexpr Duration kMinSearchInterval = 1s;  // for the leader
 constexpr Duration kProofTimeout = 2s;
+constexpr Duration kLeaderChange = 1s;  // a planned one takes some tens of milliseconds
 
 constexpr int kEntriesInPage = 4000;
 // A load whose page does not come in time asks for an eighth when it is tried again, down to this.
@@ -168,8 +169,8 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
 }
 
 // Adds to `voters` the name of each that this member knows of, by its id.
-Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
-                  std::map<uint64_t, std::string>& voters) {
+Task<> try_to_prove_vote(Gateway& member, Client::MemberHealth& health,
+                         std::map<uint64_t, std::string>& voters) {
   co_await ask_health(member, health);
   if (!health.voting) co_return;
   const Time deadline = now() + kProofTimeout;
@@ -182,6 +183,15 @@ Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
   } catch (const std::exception& failure) {
     health.voting = health.healthy = health.leader = false;
     health.last_error = fmt::format("it answers, but does not keep up: {}", failure.what());
+  }
+}
+
+// While the lead passes to another member, a sound one knows of no leader, or fails its reads.
+Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
+                  std::map<uint64_t, std::string>& voters) {
+  for (const Time deadline = now() + kLeaderChange;; co_await sleep(50ms)) {
+    co_await try_to_prove_vote(member, health, voters);
+    if (health.voting || health.learner || health.id == 0 || now() >= deadline) co_return;
   }
 }
 

@@ -30,6 +30,40 @@ TEST(Etcd, ComparesAndSwaps) {
   });
 }
 
+TEST(Etcd, EveryMemberCountsAsAVoterWhileTheLeadIsPassedOn) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    int missed = 0;
+    for (int turn = 0; turn < 10; ++turn) {
+      const int leader = co_await cluster.healthy(3);
+      const auto members = co_await cluster.etcd().health();
+      auto& gateway = StoreCluster::forever<Gateway>(cluster.credentials(leader),
+                                                     members[leader].name, members[leader].address);
+      const Json successor{{"targetID", std::to_string(members[(leader + 1) % 3].id)}};
+      bool is_passed = false;
+      TaskGroup group;
+      for (int caller = 0; caller < 4; ++caller) {
+        group.start([&]() -> Task<> {
+          while (!is_passed) {
+            const Time asked = now();
+            const auto roll = co_await cluster.etcd().roll_call();
+            // On a starved machine, a member may really be too late.
+            missed +=
+                now() - asked < 1s && !std::ranges::all_of(roll, &Client::MemberHealth::voting);
+          }
+        });
+      }
+      const auto pass = [&]() -> Task<> {
+        co_await gateway.call("/v3/maintenance/transfer-leadership", successor.dump(), now() + 10s);
+      };
+      co_await try_await(pass());  // a supervisor may have passed it on first
+      is_passed = true;
+      co_await group.join();
+    }
+    EXPECT_EQ(missed, 0);
+  });
+}
+
 TEST(Etcd, AnEmptyTransactionGoesThroughTheLogButMakesNoRevision) {
   StoreCluster cluster(1);
   const Path data = cluster.disk(0) / "store" / "etcd";

@@ -55,6 +55,7 @@ def test_a_host_without_libvirt_uri_is_not_safe_while_a_domain_runs_there(lab):
     file.write_text(tables.dumps(config))
     lab.command("strike", "kill", HOST)
     lab.command("undo", "kill")
+    assert "known" in fleet.drain("r01", status=3)
     known.destroy()
     fleet.wait_until_listed({})
 

@@ -33,6 +33,12 @@ bool is_calm(const Machine& machine) {
          machine.lost_racks.empty();
 }
 
+// It is off, or the store has yet to hear that it has booted.
+bool may_count_as_off(const Machine& machine) {
+  return !machine.powered ||
+         the_store().all<proto::HostRecord>("hosts")[machine.name].boot_id() != machine.boot_id();
+}
+
 void end_daemon(Machine& machine) {
   kill_daemon(machine);
   for (Qemu& qemu : qemus()) {
@@ -55,10 +61,9 @@ void lose_power(Machine& machine) {
     const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
     domain.may_lose_edit |=
         is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
-    const Machine& last = *domain.qemu->machine;
-    const bool may_count_as_off = &last == &machine || (is_winner && last.boots > 0);
-    domain.is_untraceable |=
-        may_count_as_off && !libvirtd(machine_named(record->owner())).definitions.contains(uuid);
+    const Machine& winner = machine_named(record->owner());
+    domain.is_untraceable |= may_count_as_off(winner) && may_count_as_off(*domain.qemu->machine) &&
+                             !libvirtd(winner).definitions.contains(uuid);
   }
   for (Qemu& qemu : qemus()) {
     if (qemu.machine == &machine) qemu.alive = qemu.running = false;
@@ -214,8 +219,10 @@ void await_calm() {
 void audit_safe(const std::string& rack, Time asked) {
   note("a rack was called safe");
   for (const Qemu& qemu : qemus()) {
-    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked ||
-                !is_calm(*qemu.machine) || healed_at[qemu.machine->name] >= asked ||
+    // Only a host that has been confirmed off may be passed over.
+    const bool is_unheard = qemu.machine->boots > 0 &&
+                            (!is_calm(*qemu.machine) || healed_at[qemu.machine->name] >= asked);
+    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked || is_unheard ||
                 domains().at(qemu.uuid).is_untraceable,
             "promise 4: {} is called safe, but {} has {}", rack, qemu.machine->name, qemu.uuid);
   }

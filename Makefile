@@ -92,7 +92,7 @@ end-to-end-long: kvm-host
 	@tools/install-packages test
 	$(PYTEST) -n $(SMALL_LABS) -m 'long and not (known_issue or slow)'
 
-# The tests that are expected to fail. Each shows one of the README's known issues.
+# The tests that are expected to fail. Each shows an entry of docs/known-issues.md.
 known-issues: test-programs kvm-host
 	$(PYTEST) -n $(SMALL_LABS) -m 'known_issue and not slow' -rX
 

@@ -47,6 +47,11 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [forecasts.md](forecasts.md) | How long a drain will take, with real memory too, and which guests cannot meet their pause |
 | [stalls.md](stalls.md) | One rule that ends every drain without progress, and never a slow one |
 | [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
+| [stale-hashes](stale-hashes.md) | A survey checks the hashes that it samples |
+| [inventory](inventory.md) | The coordinator's inventory |
+| [cpu-quota](cpu-quota.md) | Holding `--cpu` in each second |
+| [lowest-cap](lowest-cap.md) | The lowest cap |
+| [grant-leases](grant-leases.md) | Grants that expire |
 
 ## The ledger, the store and the vault
 
@@ -59,6 +64,9 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [wrong-store.md](wrong-store.md) | Recognising a store that is empty, older or another cluster's; silence is not evidence |
 | [collected-records.md](collected-records.md) | An image's age, and every other reader of a record that can be removed |
 | [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
+| [verdicts](verdicts.md) | A domain's record lasts for one move, and its verdict for both ends |
+| [upgrade](upgrade.md) | The upgrade from protocols 5 and 6 |
+| [store-removal](store-removal.md) | Removing a control host |
 
 ## Security
 
@@ -80,6 +88,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [libvirt-domains.md](libvirt-domains.md) | Whose a domain is: taking it up, what others do to it, autostart, and which host could run it |
 | [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
 | [qemu.md](qemu.md) | Gangway's own launcher for QEMU, and tuning QEMU's migration for the comparison |
+| [move-file](move-file.md) | One move file, and one function that decides |
+| [early-definition](early-definition.md) | Defining a domain while it arrives |
+| [stalled-storage](stalled-storage.md) | No stop while a disk's storage has stalled |
+| [libvirts-own-faults](libvirts-own-faults.md) | Five faults that `virsh migrate` has too |
 
 ## Tests, measurements and reviews
 
@@ -101,6 +113,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
 | [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |
+| [testing-domains-in-moves](testing-domains-in-moves.md) | Testing domains that are owned only while they move |
+| [review-of-changed-tests](review-of-changed-tests.md) | Did only the deleted feature's tests go? |
+| [check-of-the-move-file](check-of-the-move-file.md) | An independent check of the move file |
+| [nova-lab](nova-lab.md) | OpenStack in the lab |
 
 ## The code and the documents
 
@@ -113,6 +129,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
 | [documents.md](documents.md) | Shortening the guarantees, and what stopped an independent reader of the operations guide |
 | [second-reading.md](second-reading.md) | An independent reading of the source: names that misled, two paths followed, and one small change |
+| [libvirt-layers](libvirt-layers.md) | The layers of `src/libvirt/` |
+| [source-size](source-size.md) | Why `src/` is not 5,000 lines shorter |
 
 ## Decisions that were overturned
 

@@ -68,7 +68,7 @@ With `grant-a-claim-twice.patch` the test still fails, 4 times of 4. `make test-
 |---|---|
 | One build of everything. Sixteen long labs at once, beside `make test` | the long labs took 729 s, and every test had ended after 1,085 s. clang-tidy, which began at 872 s, had then done under half of its files |
 | clang-tidy 22, which skips system headers. It has to parse them, since it cannot read clang 19's precompiled header | all files: 3,500 CPU seconds, from about 7,100. Five checks that 19 did not have are off |
-| clang-tidy starts after the build, at the lowest priority. The known issues follow `make test` | not measured by itself |
+| clang-tidy starts after the build, at the lowest priority. The known issues follow `make test` | a whole run took 955 s, with a warm compiler cache, and beside other work |
 
 **A wrong guess.** We took labs to be mostly waiting, and planned for more of them. Their guests and the tests' polling use nearly a core each.
 We also tried clang-tidy without the precompiled header's source, which took one file from 23 s to 4. But several files rely on its includes.

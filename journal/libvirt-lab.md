@@ -110,3 +110,16 @@ the cap has a scenario of its own, with a lower cap. [The benchmarks](../docs/be
 At `455c4db`, on a loaded machine, 179 of 180 cases passed. In the other, the move never reached the phase `deciding`, so its fault was never struck.
 The test had stopped the store while the guest stood at the start of its pause. A leader grants for only 1.2 s without the store, so the root could
 not cross, and the guest rightly resumed at its source. The test now stops the store later, while the destination is held before loading.
+
+## The comparison that release 0.1.0 published
+
+**Against `virsh migrate`** (parallel, zstd, TLS): `bench/libvirt/compare`, with 24 busy guests of 256 MiB on an idle machine of 32 cores, which they nearly fill. Three runs each, timed alternately, at `9ef4a86`. Every audit passed.
+
+| cap | Gangway, s | `virsh migrate`, s | by medians | the aim | pause p50, p99, ms: ours; theirs |
+|---|---|---|---|---|---|
+| 500 Mbps | 7.8, 7.9, 8.2 | 18.2, 18.5, 18.8 | **2.33 times as fast** | 3 | 104, 439; 166, 488 |
+| 2 Gbps | 5.6, 5.7, 5.9 | 6.1, 6.2, 6.2 | **1.09 times as fast** | 1.8 | 94, 293; 92, 282 |
+| 2 Gbps, at `bf3e22bf`, after [the fixes](cost-of-the-fixes.md) | 7.7, 8.8, 9.0 | 6.2, 6.3, 6.4 | **0.72 times as fast** | 1.8 | 167, 266; 95, 291 |
+
+**Both aims are missed.** Gangway sends under half the bytes (370 and 470 MB against about 1,100), but its uplink is idle while libvirt starts the first QEMUs, and while the last
+moves end. Two of its six runs had aborts, three in all. [The journal](libvirt-lab.md#against-virsh-migrate) has the designs that were tried.

@@ -1,7 +1,7 @@
 # Why `src/` is not 5,000 lines shorter
 
 The goal was that `src/` would lose 5,000 lines when Gangway stopped restarting domains. **It was missed.** When this was written, `src/` had
-67,574 lines, against 67,573 at 872b4a4a. All figures count every line, as `wc -l` does.
+67,574 lines, against 67,573 at 872b4a4a. All figures count every line, as `wc -l` does. Later fixes added about a hundred more.
 
 | folder | 872b4a4a | after | change |
 |---|---|---|---|

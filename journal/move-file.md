@@ -61,3 +61,13 @@ explain that, the domain stays paused and an event says so. That costs one readi
 - Only the hook keeps a source that reboots from starting the domain. Each move checks that the hook is in place.
 - libvirt sets no autostart during an incoming job, so the destination does it just after the resume. A `virsh autostart --disable` there before that is undone,
   as is one before a death of that daemon that precedes its report. At first we set it after the commit, which a lost store delays without limit.
+
+## Seeds on the final code
+
+5 of 35,000 seeds of `--domains` failed, from 20,000,000 on. The aim was 50,000 with no failure. A model-labelled review had found two of the simulator's excuses too wide, and these runs have the narrower ones.
+
+| seeds | what showed |
+|---|---|
+| 20002322, 20005735 | A rack was called safe after a host that was confirmed off had booted out of the control hosts' reach |
+| 20007976 | A domain was migrated on before its commit, two hosts were confirmed off, and the source kept a second definition |
+| 20024320 | A domain was wrongly listed as running for 15 s. It has not been traced |

@@ -71,3 +71,4 @@ explain that, the domain stays paused and an event says so. That costs one readi
 | 20002322, 20005735 | A rack was called safe after a host that was confirmed off had booted out of the control hosts' reach |
 | 20007976 | A domain was migrated on before its commit, two hosts were confirmed off, and the source kept a second definition |
 | 20024320 | A domain was wrongly listed as running for 15 s. It has not been traced |
+| 20031163 | A domain that had been migrated on was migrated again just as the coordinator asked the hosts for it, and was returned. Probably neither list had it |

@@ -123,3 +123,13 @@ not cross, and the guest rightly resumed at its source. The test now stops the s
 
 **Both aims are missed.** Gangway sends under half the bytes (370 and 470 MB against about 1,100), but its uplink is idle while libvirt starts the first QEMUs, and while the last
 moves end. Two of its six runs had aborts, three in all. [The journal](libvirt-lab.md#against-virsh-migrate) has the designs that were tried.
+
+## Too few runs at 20 Gbps
+
+`domains.toml`, with virsh at zstd level 1. In three of six labs a guest did not boot.
+
+| cap (floor) | way | drain, s | plan, s | aborts | median pause, ms | worst pause, ms | core, GB | all CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| 20 Gbps (4.2 s) | Gangway at `3ae655fa`, one run | **53.6** | 5.7 | **10** | 192 | 920 | 11.3 | 726 |
+| | `virsh migrate`, one run | 11.3 | | | 63 | 147 | 14.1 | 255 |
+| | release 0.1.0, two runs on other seeds | 48.9, 24.5 | 0.4 | 6, 1 | 262, 180 | 591, 316 | 11.2 | |

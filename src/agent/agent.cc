@@ -34,6 +34,8 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_memory_bytes(settings.memory_bytes);
   host.set_boot_id(settings.boot_id);
   host.set_machine(settings.machine);
+  host.set_cores(settings.cores);
+  host.set_processors(settings.processors);
   host.set_answer_key(settings.answer_key);
   host.set_has_libvirt(settings.libvirt != nullptr);
   host.set_has_unmanaged_libvirt(has_libvirt_in(settings.unmanaged_libvirt));

@@ -18,6 +18,8 @@ struct Settings {
   std::string boot_id;
   uint64_t machine = 0;                              // as in proto::HostRecord
   std::string answer_key = ledger::new_order_key();  // likewise
+  uint32_t cores = 0;                                // likewise
+  uint64_t processors = 0;                           // likewise
   Path arrivals_log;                                 // optional
   guest::Settings guests;
   std::shared_ptr<guest::DomainHost> libvirt;  // null if this host's domains are not to be moved

@@ -1,3 +1,4 @@
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -25,6 +26,13 @@ uint64_t read_machine_id() {
   return ids.empty() ? 0 : page::hash_text(ids);
 }
 
+uint64_t name_processors() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return page::hash_text(read_file("/proc/sys/kernel/random/boot_id") +
+                         std::string(reinterpret_cast<const char*>(&allowed), sizeof allowed));
+}
+
 }  // namespace
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
@@ -44,6 +52,8 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .run_dir = host.run_dir,
        .boot_id = config.boot_id,
        .machine = read_machine_id(),
+       .cores = static_cast<uint32_t>(usable_cores()),
+       .processors = name_processors(),
        .arrivals_log = host.arrivals_log,
        .guests = host.guests,
        .libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),

@@ -94,6 +94,7 @@ struct Placement {
     int mover = 0;
     int host = kNowhere;
     double core_bytes = 0;
+    double work = 0;              // at each end; see Content::host_work()
     double host_seconds = 0;      // that it takes if it has the slower of its hosts to itself
     double similarity_bytes = 0;  // that similar pages save, and core_bytes leaves out
     double shared_bytes = 0;      // of its memory: found at the destination

@@ -179,9 +179,9 @@ class Scheduler {
           std::min(content.dirty_bytes_per_second * lasts, kMaxRewritten * content.nonzero_bytes);
       const double names = content.nonzero_bytes / kPageSize * kFingerprintBytes;
       const double sent = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
-      move.host_seconds =
-          content.host_work(sent) /
-          std::min(guest(move).source_bytes_per_second, problem_.hosts[move.host].bytes_per_second);
+      move.work = content.host_work(sent);
+      move.host_seconds = move.work / std::min(guest(move).source_bytes_per_second,
+                                               problem_.hosts[move.host].bytes_per_second);
       if (destination(move) == guest(move).source_rack) continue;
       move.similarity_bytes = saved * kWireOverhead;
       move.core_bytes = sent - move.similarity_bytes;

@@ -68,6 +68,7 @@ void DrainState::note_guest(const std::string& name) {
   entry.name = name;
   entry.source = guest->owner();
   entry.definition = guest->definition();
+  entry.is_domain = entry.definition.has_libvirt();
   entry.definition.clear_kind();
   entry.start_error.clear();
   if (guest->has_move()) {

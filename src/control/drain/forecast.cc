@@ -93,18 +93,39 @@ void Forecast::record(double elapsed_seconds) {
   entry.set_seconds_left(seconds_left());
 }
 
-// Moves within a rack use no uplink, and count as if they ran one by one.
+HostLoad::Move load_of(const ClusterView& cluster, const proto::DrainRecord& drain,
+                       const PlannedPath& path) {
+  const uint64_t cap =
+      cluster.records.cap_within(cluster.records.rack_of(path.source), drain.cap_bits_per_second());
+  return {.source = cluster.ledger.hosts.find(path.source),
+          .destination = cluster.ledger.hosts.find(path.destination),
+          .group = cluster.records.groups.find(path.group),
+          .is_domain = path.is_domain,
+          .work = path.work,
+          .uplink_seconds = 8 * path.core_bytes / cap};
+}
+
 double planned_seconds_left(const DrainState& state) {
   std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
-  double within_racks = 0;
+  HostLoad load;
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
       continue;
-    if (entry.core_bytes == 0) within_racks += entry.host_seconds * entry.share_left;
+    if (entry.destination.empty()) continue;
+    HostLoad::Move move = load_of(state.cluster, state.record,
+                                  {.source = entry.source,
+                                   .destination = entry.destination,
+                                   .group = entry.definition.group(),
+                                   .is_domain = entry.is_domain,
+                                   .core_bytes = entry.core_bytes,
+                                   .work = entry.work});
+    move.is_open = entry.stage == Stage::kMoving;
+    move.share_left = entry.share_left;
+    load.add(move);
     bytes[state.cluster.records.rack_of(entry.source)].first += entry.bytes_left();
     bytes[state.cluster.records.rack_of(entry.destination)].second += entry.bytes_left();
   }
-  double seconds = within_racks;
+  double seconds = load.seconds();
   for (const auto& [rack, both] : bytes) {
     const uint64_t cap = state.cluster.records.cap_within(rack, state.record.cap_bits_per_second());
     seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);

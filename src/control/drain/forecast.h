@@ -3,10 +3,12 @@
 #include <optional>
 
 #include "base/units.h"
+#include "control/drain/host_load.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
 
+class ClusterView;
 class DrainState;
 
 // Forecast says how much longer a drain will take, and remembers what it has said. It is a state
@@ -47,7 +49,17 @@ class Forecast {
   double history_interval_ = 0.1;  // seconds; it doubles whenever the history is full
 };
 
-double planned_seconds_left(const DrainState& state);  // what the busiest uplink needs
+struct PlannedPath {
+  const std::string& source;
+  const std::string& destination;
+  const std::string& group;
+  bool is_domain;
+  double core_bytes, work;
+};
+HostLoad::Move load_of(const ClusterView& cluster, const proto::DrainRecord& drain,
+                       const PlannedPath& path);
+
+double planned_seconds_left(const DrainState& state);  // for the busiest uplink, host or group
 void update_forecast(DrainState& state);               // and its list of slow hosts; call it often
 
 }  // namespace gangway::control

@@ -25,12 +25,14 @@ struct LeavingGuest {
   Stage stage = Stage::kGone;
   std::string source;
   proto::GuestDefinition definition;  // only what placement needs
-  bool is_latecomer = false;          // a domain that others have started during the drain
+  bool is_domain = false;
+  bool is_latecomer = false;  // a domain that others have started during the drain
 
   // From the latest plan.
   std::string destination;  // empty if it has none
   double core_bytes = 0;
   double host_seconds = 0;
+  double work = 0;
   std::string no_place;        // why it has none
   bool may_fit_later = false;  // a host is only unreachable, a disk full, or a restart under way
   std::string pause_unfit;     // why its pause cannot fit, if it cannot

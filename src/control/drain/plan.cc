@@ -1,6 +1,7 @@
 #include "control/drain/plan.h"
 
 #include "base/pool.h"
+#include "control/drain/forecast.h"
 
 namespace gangway::control {
 namespace {
@@ -49,7 +50,7 @@ class Planner {
   Plan interpret(const placement::Placement& placement) {
     Plan plan;
     for (const auto& placed : placement.moves) {
-      plan.steps.push_back({describe(placed), placed.host_seconds});
+      plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
       candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
       const auto& mover = problem_.movers[placed.mover];
       auto& totals = plan.totals;
@@ -328,6 +329,20 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
   Planner planner(cluster, survey, request);
   Plan plan = co_await compute().run(
       [&] { return planner.interpret(placement::place(planner.problem())); });
+  HostLoad load;
+  for (const Plan::Step& step : plan.steps) {
+    const api::PlannedMove& move = step.move;
+    const proto::GuestRecord* guest = cluster.records.guest(move.guest());
+    if (guest == nullptr || move.destination().empty()) continue;
+    load.add(load_of(cluster, request.drain,
+                     {.source = move.source(),
+                      .destination = move.destination(),
+                      .group = guest->definition().group(),
+                      .is_domain = guest->definition().has_libvirt(),
+                      .core_bytes = static_cast<double>(move.core_bytes()),
+                      .work = step.work}));
+  }
+  plan.totals.set_seconds(std::max(plan.totals.seconds(), load.seconds()));
   for (Plan::Step& step : plan.steps) {
     const proto::GuestSurvey& pause = survey.pause(step.move.guest());
     if (pause.reads_all_because().empty()) continue;

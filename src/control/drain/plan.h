@@ -38,6 +38,7 @@ struct Plan {
   struct Step {
     api::PlannedMove move;
     double host_seconds = 0;     // as in Placement::Move
+    double work = 0;             // likewise
     bool may_fit_later = false;  // it is refused only for want of something that may come back
     bool pause_unfit = false;    // it is refused because its host predicts too long a pause
   };

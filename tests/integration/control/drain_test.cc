@@ -386,6 +386,20 @@ TEST_F(DrainTest, ARefusalMustStandForASecondHoweverOftenThePlanIsMadeAgain) {
   });
 }
 
+TEST_F(DrainTest, APlanAllowsForAGroupThatMovesOneByOne) {
+  test(
+      [&]() -> Task<> {
+        const api::Plan free = co_await drain_api().plan_drain(request("r1"));
+        proto::GroupRecord group;
+        group.set_name("replicas");
+        group.set_max_moving(1);
+        co_await cluster_api().set_group(group, "ada");
+        const api::Plan bound = co_await drain_api().plan_drain(request("r1"));
+        EXPECT_GT(bound.seconds(), free.seconds() + 0.5);
+      },
+      "replicas");
+}
+
 TEST_F(DrainTest, KeepsToAGroupsRules) {
   test(
       [&]() -> Task<> {

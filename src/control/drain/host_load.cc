@@ -1,0 +1,45 @@
+#include "control/drain/host_load.h"
+
+namespace gangway::control {
+namespace {
+
+// What a move costs even if its guest has no pages.
+struct FixedCost {
+  double source_core_seconds, destination_core_seconds;  // with those of libvirt and QEMU
+  double seconds;                                        // on idle hosts
+};
+constexpr FixedCost kDomain{
+    .source_core_seconds = 0.3, .destination_core_seconds = 0.6, .seconds = 1.0};
+constexpr FixedCost kEmulated{
+    .source_core_seconds = 0.01, .destination_core_seconds = 0.02, .seconds = 0.1};
+
+constexpr double kWorkPerCoreSecond = 120e6;
+constexpr double kMovesPerHost = 8;  // as rack::Admission allows
+
+}  // namespace
+
+void HostLoad::add(const Move& move) {
+  const FixedCost& fixed = move.is_domain ? kDomain : kEmulated;
+  const double fixed_left = move.is_open ? 0.5 : 1;
+  const double pages_left = move.is_open ? move.share_left : 1;
+  const double page_core_seconds = pages_left * move.work / kWorkPerCoreSecond;
+
+  double page_seconds = pages_left * move.uplink_seconds;
+  for (const auto& [host, core_seconds] :
+       {std::pair(move.source, fixed.source_core_seconds),
+        std::pair(move.destination, fixed.destination_core_seconds)}) {
+    if (host == nullptr) continue;
+    extend(hosts_[host], fixed_left * fixed.seconds / kMovesPerHost);
+    if (host->cores() == 0) continue;
+    extend(processors_[host->processors()],
+           (fixed_left * core_seconds + page_core_seconds) / host->cores());
+    page_seconds = std::max(page_seconds, page_core_seconds / host->cores());
+  }
+
+  const double alone = fixed_left * fixed.seconds + page_seconds;
+  seconds_ = std::max(seconds_, alone);
+  if (move.group != nullptr && move.group->max_moving() > 0)
+    extend(groups_[move.group], alone / move.group->max_moving());
+}
+
+}  // namespace gangway::control

@@ -5,6 +5,7 @@ cap, so that migrations share all of it. Socket buffers are small, so that they 
 """
 
 import dataclasses
+import itertools
 import time
 from pathlib import Path
 
@@ -31,7 +32,7 @@ class Settings:
 
 
 class Fleet:
-    """The domains of a scenario with two racks. The caller must be in namespaces of its own."""
+    """The domains of a scenario. The caller must be in namespaces of its own."""
 
     def __init__(self, layout, scenario, isolated, cap):
         self._layout, self._guests = layout, scenario.guests
@@ -66,15 +67,18 @@ class Fleet:
             Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 524288")
 
     def drain(self, settings):
-        """Moves every guest to the other rack, and returns figures as the lab's report has them."""
+        """Moves every guest to the other racks, and returns figures as the lab's report has them."""
         cluster, guests = self._cluster, self._cluster.scenario.leaving()
-        (rack,) = cluster.scenario.destinations()
-        hosts = cluster.scenario.racks[rack].hosts
+        racks = [cluster.scenario.racks[rack].hosts for rack in cluster.scenario.destinations()]
+        hosts = [host for row in itertools.zip_longest(*racks) for host in row if host]
 
         def move(numbered):
             number, guest = numbered
             address = cluster.network.addresses[hosts[number % len(hosts)]]
-            cluster.hosts[guest.host].libvirt.virsh(*settings.arguments(guest.name, address))
+            # The host's `enter` script would add a dozen mounts to the time of each migration.
+            beside = ("nsenter", "--mount", "--target", cluster.hosts[guest.host].libvirt.pid())
+            virsh = ("virsh", "--connect", "qemu:///system")
+            linux.tool(*beside, *virsh, *settings.arguments(guest.name, address))
 
         # The roles are mixed, so that the heavy writers do not all move at once, or last.
         order = sorted(guests, key=lambda guest: guest.number / guest.family.count)
@@ -94,9 +98,4 @@ class Fleet:
         }
 
     def _all_intact(self):
-        working = qemu_guests.wait_for_checks(self._layout, self._guests)
-        return len(working) == len(self._guests) and all(
-            verdict == "ok"
-            for guest in working
-            for _, verdict in qemu_guests.checks(self._layout, guest.name)
-        )
+        return sum(qemu_guests.check_anew(self._layout, self._guests).values()) == len(self._guests)

@@ -108,9 +108,8 @@ class Cluster:
         if not GuestNetwork.available(self.network):
             self.unmeasured.append(_UNMEASURED_WITHOUT_A_GUEST_NETWORK)
             return None
-        return GuestNetwork(
-            self.network, self.scenario.racks, [guest.name for guest in self.real_guests]
-        )
+        answering = [guest.name for guest in self.real_guests if not guest.family.is_tiny()]
+        return GuestNetwork(self.network, self.scenario.racks, answering)
 
     def _equip(self, host):
         addresses, ports = self.network.addresses, self.network.ports

@@ -3,7 +3,7 @@
 import dataclasses
 import uuid
 
-from . import linux, tables
+from . import linux, tables, tiny
 from .layout import guest_parts, program, write_json
 from .scenario import CONTROL_HOSTS, ON_EMULATED_MACHINE
 
@@ -107,6 +107,9 @@ def write_specs(layout, scenario, witness):
         }
         if guest.family.uses:
             spec["vms"]["memory"] = guest.family.uses
+        elif guest.family.is_tiny():
+            spec["vms"] |= {"memory": tiny.FILLED_BYTES, "compress": 1}
+            spec["halts"] = True
         elif guest.family.qemu:
             spec["vms"]["image"] = str(layout.guest_snapshot(guest.name))
         write_json(layout.guest_spec(guest.name), spec)

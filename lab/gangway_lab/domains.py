@@ -6,7 +6,7 @@ import uuid
 import zlib
 from xml.sax.saxutils import escape, quoteattr
 
-from . import linux, qemu_guests
+from . import linux, qemu_guests, tiny
 from .layout import guest_parts
 from .libvirt_host import QEMU_USER_ID
 
@@ -17,18 +17,21 @@ _OVMF = (
 _DISPLAY = (
     "<graphics type='vnc'><listen type='socket'/></graphics><video><model type='vga'/></video>"
 )
+_SMALL_CACHE = "<tcg><tb-cache unit='MiB'>1</tb-cache></tcg>"
 _OWN_DISK_BYTES = 16 << 20
 
 
-def _disk(kind, path, letter, cache, read_only):
+def _disk(kind, path, letter, cache, read_only, form="raw"):
     source = f"<source {'dev' if kind == 'block' else 'file'}={quoteattr(str(path))}/>"
     return (
-        f"<disk type='{kind}' device='disk'><driver name='qemu' type='raw' cache='{cache}'/>"
+        f"<disk type='{kind}' device='disk'><driver name='qemu' type='{form}' cache='{cache}'/>"
         f"{source}<target dev='vd{letter}' bus='virtio'/>{'<readonly/>' * read_only}</disk>"
     )
 
 
 def _disks(layout, guest):
+    if guest.family.is_tiny():
+        return [_disk("file", tiny.disk(layout, guest.name), "a", "none", False, "qcow2")]
     disks = [] if guest.family.uses else [("file", guest_parts() / "root.raw", "writeback", True)]
     if guest.family.qemu == "disk":
         disks.append(("file", guest.family.pattern or guest_parts() / "pattern.raw", "none", True))
@@ -57,11 +60,23 @@ def _interface(settings, guest, bridge):
     )
 
 
+def _linux(layout, scenario, guest, guest_network):
+    command_line = qemu_guests.command_line(layout, scenario, guest, guest_network)
+    initrd = "initrd-diskless" if guest.family.uses else "initrd"
+    return [
+        f"<kernel>{escape(str(guest_parts() / 'kernel'))}</kernel>",
+        f"<initrd>{escape(str(guest_parts() / initrd))}</initrd>",
+        f"<cmdline>{escape(command_line)}</cmdline>",
+    ]
+
+
 def definition(layout, scenario, guest, guest_network):
     """The domain's XML. Without a guest network, it has no network."""
-    command_line = qemu_guests.command_line(layout, scenario, guest, guest_network)
     family, hardware = guest.family, guest.family.hardware
-    console = quoteattr(str(layout.guest_console(guest.name)))
+    file = (
+        tiny.console(layout, guest.name) if family.is_tiny() else layout.guest_console(guest.name)
+    )
+    console = quoteattr(str(file))
     balloon = f"<memballoon model='{'virtio' if hardware.balloon else 'none'}'/>"
     devices = [
         *_disks(layout, guest),
@@ -71,17 +86,15 @@ def definition(layout, scenario, guest, guest_network):
         balloon * ("<memballoon" not in hardware.devices),  # libvirt allows only one
         _DISPLAY * hardware.display + hardware.devices,
     ]
-    initrd = "initrd-diskless" if family.uses else "initrd"
+    small = family.is_tiny() and scenario.libvirt.type == "qemu"
     lines = [
         f"<domain type='{scenario.libvirt.type}'>",
         f"<name>{guest.name}</name><uuid>{uuid.uuid5(uuid.NAMESPACE_DNS, guest.name)}</uuid>",
         f"<memory unit='KiB'>{family.memory // 1024}</memory>{_processors(family)}",
         f"<os><type arch='x86_64' machine={quoteattr(hardware.machine)}>hvm</type>",
         _OVMF * (hardware.firmware == "efi"),
-        f"<kernel>{escape(str(guest_parts() / 'kernel'))}</kernel>",
-        f"<initrd>{escape(str(guest_parts() / initrd))}</initrd>",
-        f"<cmdline>{escape(command_line)}</cmdline></os>",
-        f"<features><acpi/><apic/></features>{hardware.xml}",
+        *([] if family.is_tiny() else _linux(layout, scenario, guest, guest_network)),
+        f"</os><features><acpi/><apic/>{_SMALL_CACHE * small}</features>{hardware.xml}",
         "<devices>",
         *devices,
         "</devices></domain>",
@@ -113,6 +126,8 @@ def make_files(layout, guest):
 
 def start(layout, scenario, guest, host, guest_network=None):
     """Defines and starts it, as an administrator would."""
+    if guest.family.is_tiny():
+        tiny.make_files(layout, guest.name, qemu_guests.seed_of(scenario, guest))
     layout.guest_domain(guest.name).write_text(definition(layout, scenario, guest, guest_network))
     host.virsh("define", layout.guest_domain(guest.name))
     if guest.family.hardware.autostart:

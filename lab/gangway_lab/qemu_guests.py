@@ -5,6 +5,7 @@ own checks on its console, and from a TCP connection that the lab keeps open to 
 """
 
 import base64
+import collections
 import json
 import re
 import time
@@ -23,9 +24,13 @@ def check_available():
         raise LabError("this scenario has QEMU guests; run `make linux-guest` first")
 
 
+def seed_of(scenario, guest):
+    return zlib.crc32(f"{scenario.seed} {guest.name}".encode())
+
+
 def command_line(layout, scenario, guest, guest_network):
     """The guest kernel's, from which lab/linux/work takes its job."""
-    seed = zlib.crc32(f"{scenario.seed} {guest.name}".encode())
+    seed = seed_of(scenario, guest)
     # Without no_timer_check, Linux may give up booting on a busy machine.
     words = ["console=ttyS0 quiet no_timer_check", f"lab_role={guest.family.qemu} lab_seed={seed}"]
     if guest_network:
@@ -53,12 +58,13 @@ def checks(layout, name):
     return re.findall(r"check (\w+) (ok|FAILED)", console)
 
 
-def wait_for_checks(layout, guests, rounds=1, meanwhile=lambda: None):
-    """Those that have, from now, reported on each of their jobs that many times."""
-    before = {guest.name: len(checks(layout, guest.name)) for guest in guests}
+def _wait_for_checks(layout, guests, before, rounds, meanwhile=lambda: None):
+    """Those that have reported on each of their jobs that many times, beyond the checks `before`."""
 
     def reported(guest):
-        jobs = [job for job, _ in checks(layout, guest.name)[before[guest.name] :]]
+        jobs = [job for job, _ in checks(layout, guest.name)[before.get(guest.name, 0) :]]
+        if guest.family.is_tiny():  # it checks only when it is asked
+            return bool(jobs)
         return min(jobs.count("memory"), jobs.count(guest.family.qemu)) >= rounds
 
     deadline = time.monotonic() + _TIMEOUT
@@ -86,7 +92,7 @@ def wait_until_working(layout, guests):
                 libvirt_host.virsh(layout.host(guest.host), "reset", guest.name)
                 several.remove(guest)
 
-    working = wait_for_checks(layout, guests, meanwhile=reset_hung_guests)
+    working = _wait_for_checks(layout, guests, {}, 1, meanwhile=reset_hung_guests)
     for guest in guests:
         if guest not in working:
             raise LabError(f"{guest.name} did not boot; its console ends {last_words(guest)!r}")
@@ -113,6 +119,22 @@ def _was_restarted(layout, name):
     return "start" in events[1:]
 
 
+def check_anew(layout, guests):
+    """Has each check all of its memory. Returns, for those that do, whether every check has passed."""
+    before = {guest.name: len(checks(layout, guest.name)) for guest in guests}
+    asks = collections.defaultdict(list)
+    for guest in guests:
+        if guest.family.uses or guest.family.is_tiny():
+            host = read_lines(layout.guest_log(guest.name))[-1]["host"]
+            asks[host].append(f"inject-nmi {guest.name}")
+    linux.in_parallel(lambda h: libvirt_host.virsh(layout.host(h), ";".join(asks[h])), asks)
+    # The second round is one that began after now.
+    return {
+        guest.name: all(verdict == "ok" for _, verdict in checks(layout, guest.name))
+        for guest in _wait_for_checks(layout, guests, before, rounds=2)
+    }
+
+
 def write_proofs(layout, guests, copies, guest_network):
     """Adds the `proof` line that an emulated guest would write itself."""
     last = {guest.name: read_lines(layout.guest_log(guest.name))[-1] for guest in guests}
@@ -122,17 +144,14 @@ def write_proofs(layout, guests, copies, guest_network):
         if last[guest.name]["event"] != "pause"
         and any(copy["pid"] == last[guest.name]["pid"] for copy in copies[guest.name])
     ]
-    for guest in running:
-        if guest.family.uses:
-            libvirt_host.virsh(layout.host(last[guest.name]["host"]), "inject-nmi", guest.name)
-    # The second round is one that began after now.
-    for guest in wait_for_checks(layout, running, rounds=2):
-        called = guest_network and not _was_restarted(layout, guest.name)
-        line = {key: last[guest.name][key] for key in ("host", "pid", "writes")} | {
+    for name, ok in check_anew(layout, running).items():
+        called = guest_network and name in guest_network.addresses
+        called = called and not _was_restarted(layout, name)
+        line = {key: last[name][key] for key in ("host", "pid", "writes")} | {
             "event": "proof",
             "monotonic_ns": time.monotonic_ns(),
-            "ok": all(verdict == "ok" for _, verdict in checks(layout, guest.name)),
-            "connection_kept": guest_network.is_kept(guest.name) if called else None,
+            "ok": ok,
+            "connection_kept": guest_network.is_kept(name) if called else None,
         }
-        with open(layout.guest_side_log(guest.name), "a") as side_log:
+        with open(layout.guest_side_log(name), "a") as side_log:
             side_log.write(json.dumps(line) + "\n")

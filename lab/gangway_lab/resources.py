@@ -27,11 +27,14 @@ def check(scenario, directory):
     if real_guests := scenario.domains():
         qemu_guests.check_available()
         memory += sum(
-            guest.family.memory + _FOR_EACH_QEMU for guest in real_guests
-        )  # and a snapshot
+            guest.family.memory + _FOR_EACH_QEMU  # and a snapshot
+            for guest in real_guests
+            if not guest.family.is_tiny()  # its QEMU fits in the memory that it leaves untouched
+        )
     stored = sum(
         guest.family.memory * (1 - guest.family.zero) / guest.family.compress
         for guest in scenario.leaving()
+        if not guest.family.is_tiny()
     )
     for what, needed, free in (
         ("memory", memory, _available_memory()),

@@ -72,6 +72,7 @@ def _start(layout, scenario, arguments):
     need_ext4 = (*scenarios.POWER_FAULTS, "disk-full")
     disk_limits = [fault.limit for fault in scenario.faults if fault.do == "slow-disk"]
     wanted = arguments.ext4 or any(disk_limits) or any(f.do in need_ext4 for f in scenario.faults)
+    wanted = wanted or any(rack.host_disk for rack in scenario.racks.values())
     slow = not all(disk_limits)
     print(
         f"lab: starting {len(scenario.hosts())} hosts and {len(scenario.guests)} guests", flush=True

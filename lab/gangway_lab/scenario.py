@@ -51,7 +51,7 @@ ROLES = (
     *CONTROL_ROLES,
     "everything",
 )
-QEMU_ROLES = tuple("web database compiler memory disk scripted churn nested steady".split())
+QEMU_ROLES = tuple("web database compiler memory disk scripted churn nested steady tiny".split())
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
 MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")
 
@@ -63,6 +63,7 @@ class Rack:
     host_memory: int
     host_cores: int | None = None
     libvirt: bool = False
+    host_disk: int | None = None  # bytes a second
 
 
 @dataclass(frozen=True)
@@ -104,6 +105,9 @@ class Family:
     pattern: str | None = None  # what the role "disk" reads, in place of the lab's own copy
     uses: int | None = None  # the memory that the role "scripted" fills and writes
     hardware: Hardware | None = None
+
+    def is_tiny(self) -> bool:
+        return self.qemu == "tiny"
 
 
 @dataclass(frozen=True)
@@ -196,7 +200,8 @@ def load(file, images_in=None, needs_drain=True):
     core, limits, drain = top.table("core"), top.table("limits", {}), top.table("drain", {})
     racks = _read_racks(top)
     pools = _read_pools(top.table("pools", {}))
-    guests = _read_guests(top.tables("vms", []), racks, pools, images_in or file.parent)
+    libvirt = read_settings(top.table("libvirt", {}))
+    guests = _read_guests(top.tables("vms", []), racks, pools, images_in or file.parent, libvirt)
     link = core.take("link", positive(units.bit_rate))
     rack_names = list_of(one_of(racks))
     some_racks = where(rack_names, len, "one rack or more")
@@ -219,7 +224,7 @@ def load(file, images_in=None, needs_drain=True):
         after=drain.take("after", units.seconds, 10.0),
         deadline=drain.take("deadline", positive(units.seconds), 600.0),
         faults=tuple(_read_fault(table, racks, guests) for table in top.tables("faults", [])),
-        libvirt=read_settings(top.table("libvirt", {})),
+        libvirt=libvirt,
     )
     for table in (core, limits, drain, top):
         table.finish()
@@ -238,7 +243,8 @@ def _read_racks(top):
         hosts = tuple(f"{name}-h{index:02}" for index in range(1, count + 1))
         memory = table.take("host_memory", positive(units.size))
         cores = table.take("host_cores", positive(integer), None)
-        racks[name] = Rack(name, hosts, memory, cores, table.take("libvirt", boolean, False))
+        disk = table.take("host_disk", positive(units.byte_rate), None)
+        racks[name] = Rack(name, hosts, memory, cores, table.take("libvirt", boolean, False), disk)
         table.finish()
     return racks
 
@@ -257,13 +263,15 @@ def _read_pools(tables):
     return pools
 
 
-def _read_guests(tables, racks, pools, images_in):
+def _read_guests(tables, racks, pools, images_in, libvirt):
     guests, names = [], set()
     dealt, used = collections.Counter(), collections.Counter()
     for table in tables:
         family = _read_family(table, racks, pools, images_in)
         if family.name in names:
             raise table.error("name", f"{family.name} is taken")
+        if family.is_tiny() and not libvirt.ownership:
+            raise table.error("qemu", "a tiny domain's disk needs ownership = true in [libvirt]")
         names.add(family.name)
         rack = racks[family.rack]
         for index in range(1, family.count + 1):

@@ -18,6 +18,10 @@ class Slowness:
         self._limits = collections.defaultdict(list)  # by fault and host
         self._groups = {}  # by controller and host
         self._follower = None
+        with cluster.lock:
+            for rack in cluster.scenario.racks.values():
+                if rack.host_disk:
+                    self.impose("slow-disk", rack.hosts, rack.host_disk)
 
     def impose(self, do, hosts, limit):
         """Returns a function that lifts it."""
@@ -45,7 +49,7 @@ class Slowness:
 
     def _disk(self, host, rate):
         if not self._cluster.loop_disks:
-            raise LabError("slow-disk with a rate needs loop devices, and so root")
+            raise LabError("a disk with a rate needs loop devices, and so root")
         device = self._cluster.hosts[host].files.data_dir.stat().st_dev
         self._group("io", host).limit_writes(device, rate)
 

@@ -85,6 +85,7 @@ Spec parse_spec(const Json& json) {
   if (vms.value("isolated", false)) spec.isolated_tenant = "tenant " + vms.value("tenant", "");
   parse_content(json, spec);
   parse_writes(vms, spec);
+  spec.halts = json.value("halts", false);
   spec.witness = json.value("witness", false);
   spec.log = json.value("log", "");
   spec.side_log = json.value("side_log", "");

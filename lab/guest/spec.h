@@ -42,6 +42,7 @@ struct Spec {
   Burst burst;
   double busy = 0;  // cores
 
+  bool halts = false;  // a real guest that never runs, and so cannot be slowed
   bool witness = false;
   std::string log;
   std::string side_log;

@@ -19,6 +19,14 @@ add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc ../guest/conten
 target_link_libraries(workload crypto xxhash -static)
 set_target_properties(workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
+add_custom_command(
+  OUTPUT ${folder}/tiny.raw
+  COMMAND as --32 -o tiny.o ${CMAKE_CURRENT_SOURCE_DIR}/tiny.s
+  COMMAND ${CMAKE_OBJCOPY} -O binary -j .text tiny.o ${folder}/tiny.raw
+  DEPENDS tiny.s
+  COMMENT "Making the tiny guest")
+add_custom_target(tiny-guest ALL DEPENDS ${folder}/tiny.raw)
+
 # Not part of the default build, since it downloads packages.
 add_custom_command(
   OUTPUT ${folder}/root.raw

@@ -86,6 +86,7 @@ class Probe final : public Subject {
   explicit Probe(bool loaded)
       : spec_(read_spec(spec_path())), event_log_(spec_, host_name(), *this) {
     loaded ? event_log_.resumed(true) : event_log_.started();
+    if (spec_.halts) return;
     sigset_t all, before;  // QEMU decides which of its threads gets which signal
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &before);

@@ -25,6 +25,14 @@ def test_a_slow_destination(lab, cause):
 
 
 @pytest.mark.long
+def test_a_rack_writes_no_faster_than_its_hosts_disks(lab):
+    """Each of the two destinations must sync a copy of the image."""
+    document = scenario({"name": "vm", "rack": "r01", "count": 1, "memory": "8MiB"}, hosts=(1, 2))
+    document["vms"][0]["compress"] = 1
+    document["racks"][1]["host_disk"] = "2MB/s"
+    assert lab.run(document)["drain_seconds"] > 3.5
+
+
 def test_a_slow_host_is_named_until_it_recovers(lab):
     """A low cap keeps the drain open for as long as the test needs."""
     lab.up(scenario(vms(count=12, memory="16MiB"), hosts=(3, 4), cap="200Mbps"))

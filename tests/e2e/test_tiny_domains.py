@@ -1,0 +1,25 @@
+"""The lab's tiny domains, with which one machine drains whole racks."""
+
+from gangway_lab import processes, qemu_guests
+from harness import needs_root
+from virt import cluster, linux
+
+pytestmark = needs_root
+
+
+def test_tiny_domains_are_drained_and_one_with_a_changed_byte_says_so(lab):
+    document = cluster(linux("tiny", "tiny", "32MiB") | {"count": 2})
+    document["libvirt"]["ownership"] = True
+    lab.up(document)
+    lab.drain("r01")
+    assert lab.audit()["moves"]["committed"] == 2
+
+    pid = lab.log("tiny-0002")[-1]["pid"]
+    (ram,) = (block for block in processes.ram_blocks(pid) if len(block) == 32 << 20)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        memory.seek(ram[0x1FFFF])
+        changed = memory.read(1)[0] ^ 1
+        memory.seek(ram[0x1FFFF])
+        memory.write(bytes([changed]))
+    verdicts = qemu_guests.check_anew(lab.layout, lab.layout.load_scenario().guests)
+    assert verdicts == {"tiny-0001": True, "tiny-0002": False}

@@ -49,7 +49,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
 
     call("PUT /v1/groups/{name}", {"max_moving": 1}, name="web")
     group = call("PATCH /v1/groups/{name}", {"separate_hosts": True}, name="web")
-    assert group == dict(name="web", separate_hosts=True, separate_racks=False, max_moving=1)
+    assert group == {"name": "web", "separate_hosts": True, "max_moving": 1}
     call("PUT /v1/racks/{rack}/cap", {"cap_bits_per_second": 50_000_000}, rack="r02")
     request = {"places": ["r01"], "max_pause_us": 60_000_000}
     assert len(call("POST /v1/plans", request)["moves"]) == 2

@@ -6,6 +6,7 @@
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
 #include "agent/images/host_name.h"
+#include "agent/images/off_rack_holder.h"
 #include "agent/standstills.h"
 #include "agent/survey.h"
 #include "agent/unmanaged_libvirt.h"
@@ -75,15 +76,15 @@ Agent::Agent(net::Network& network, Settings settings)
       guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes, settings_.libvirt.get()),
       dedup_(vault_, member_, settings_.arrivals_log,
              [this] { return as_residents(guests_.running()); }),
-      vault_reconciler_(vault_, member_, fenced_ledger_, guests_, settings_.scrubs),
+      vault_reconciler_(vault_, member_, fenced_ledger_, dedup_, guests_, settings_.scrubs),
       domains_(open_domains()) {
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
+  serve_off_rack_copies(vault_, member_);
   route(network.router());
   if (domains_) domains_->route(member_, settings_.answer_key);
   ledger_.former_names = note_name(settings_.data_dir / "names", network.identity().name, vault_);
-  dedup_.copied_by = [this](const auto& gang) { return vault_reconciler_.copied_by(gang); };
   ledger_.stored_gangs = [this] {
     std::set<std::string> gangs;
     for (const auto& log : vault_.logs()) gangs.insert(log->gang());

@@ -6,7 +6,6 @@
 #include <numeric>
 
 #include "page/compression.h"
-#include "vault/image.h"
 
 namespace gangway::dedup {
 namespace {
@@ -26,15 +25,10 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
       peers_(peers),
       arrivals_log_(arrivals_log) {}
 
-Task<> DedupSession::start(Residents residents, Guests copied) {
+Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
   for (const auto& memory : residents) {
     co_await store_.add_pages_of(memory, fingerprinter(memory->isolated_tenant(), 0));
-  }
-  for (const proto::GuestRecord& guest : copied) {
-    if (const auto error = co_await try_await(add_image_of(guest)))
-      spdlog::warn("listing an image's pages: {}: guest={}", error->what(),
-                   guest.definition().name());
   }
   auto logs = vault_.logs();
   std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });
@@ -44,18 +38,6 @@ Task<> DedupSession::start(Residents residents, Guests copied) {
     co_await loaded_.until([&] { return !loading_; }, now() + kMaxWaitForLogs);
   }
   if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
-}
-
-// The pages of its frames have crossed for this gang, so no move may bring them again. They are
-// hashed, since their labels have the fingerprints of the gang that wrote them.
-Task<> DedupSession::add_image_of(const proto::GuestRecord& guest) {
-  const auto log = vault_.find(guest.image());
-  const vault::Image image =
-      co_await vault::Image::open(guest.image(), vault::Image::frames_of(log));
-  const proto::GuestDefinition& definition = guest.definition();
-  const auto name = fingerprinter(definition.isolated() ? "tenant " + definition.tenant() : "", 0);
-  for (const vault::Extent extent : image.frames())
-    co_await store_.add_unlabelled(log, extent, name);
 }
 
 Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {

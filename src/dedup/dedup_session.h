@@ -16,10 +16,9 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
                ArrivalsLog& arrivals_log);
-  using Guests = std::vector<proto::GuestRecord>;
-  // Lists the pages of the resident guests, of the images that this gang has copied here, and of
-  // the logs that an earlier daemon left for it. Large logs go on loading after it has returned.
-  Task<> start(Residents residents, Guests copied);
+  // Lists the pages of the resident guests, and of the logs that an earlier daemon left for this
+  // gang. Large logs go on loading after it has returned.
+  Task<> start(Residents residents);
   Task<> logs_loaded();
   void stop();
   bool stopped() const { return stopped_; }
@@ -48,7 +47,6 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
                                                std::string caller);  // a permitted one
 
  private:
-  Task<> add_image_of(const proto::GuestRecord& guest);
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);
 
   const proto::Gang gang_;

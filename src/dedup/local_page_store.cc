@@ -87,25 +87,6 @@ void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Ex
   add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
 }
 
-Task<> LocalPageStore::add_unlabelled(std::shared_ptr<vault::Log> log, vault::Extent extent,
-                                      page::Fingerprinter fingerprinter) {
-  const vault::ContentsSource frames = cache_.frames_of(*log, Priority::kNormal);
-  const vault::Frame::Contents contents = co_await frames(extent);
-  if (contents.pages == 0) co_return;
-  Locations locations;
-  for (size_t slot = 0; slot < contents.pages; ++slot)
-    locations.push_back(vault::Location::in(extent, slot));
-  const Buffer bytes(contents.pages * kPageSize);
-  std::ranges::fill(bytes.span(), 0);
-  co_await vault::read_pages(locations, bytes.span(), frames, Priority::kNormal);
-  vault::Frame::Label label{.kind = contents.kind};
-  co_await compute().run([&] {
-    for (const page::Hashes& hashes : page::hash_pages(bytes.span()))
-      label.fingerprints.push_back(fingerprinter(hashes.digest));
-  });
-  add_other(log, extent, label);
-}
-
 void LocalPageStore::note_placed(page::Fingerprint fingerprint, ResidentId resident,
                                  PageNumber page) {
   // The old reference is kept. One that has stayed valid so far is probably to a cold page, and a

@@ -33,9 +33,6 @@ class LocalPageStore {
   // The same for a frame of any other log.
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
-  // The same for a frame of another gang's log, which it reads and hashes. Throws as that does.
-  Task<> add_unlabelled(std::shared_ptr<vault::Log> log, vault::Extent extent,
-                        page::Fingerprinter fingerprinter);
   // Notes that a page of the own log has been put in a guest.
   void note_placed(page::Fingerprint fingerprint, ResidentId resident, PageNumber page);
 

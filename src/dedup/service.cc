@@ -81,9 +81,7 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
       const auto entry = at->second = std::make_shared<Entry>(
           std::make_shared<DedupSession>(terms, vault_, member_, peers_, arrivals_log_));
       spawn("joining a gang", [this, entry]() -> Task<> {
-        DedupSession::Guests copied;
-        if (copied_by) copied = copied_by(entry->session->gang().id());
-        const auto error = co_await try_await(entry->session->start(residents_(), copied));
+        const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;
         started_.notify();
         if (error) throw Error(*error);

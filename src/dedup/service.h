@@ -21,9 +21,6 @@ class Service {
   // Those that may be of open gangs.
   void list_logs(proto::LastWork& into) const;
 
-  // The guests whose images a gang has copied to this host. Optional.
-  std::function<DedupSession::Guests(const std::string& gang)> copied_by;
-
  private:
   struct Entry {
     std::shared_ptr<DedupSession> session;

@@ -53,6 +53,12 @@ Task<> ReadPermit::ask_ledger(const std::string& reader) {
       for (const proto::HostRecord& host : assignments.hosts()) {
         if (is_holder(*image, host.name())) holders_.push_back(host);
       }
+      for (const auto& copy : assignments.off_rack_copies()) {
+        if (copy.guest() == guest.definition().name() && copy.host() == reader &&
+            copy.drain() == image->off_rack().drain()) {
+          off_rack_copy_ = copy;
+        }
+      }
       image_ = *image;
       is_for_recovery_ = !has(image->hosts(), reader) ||
                          (is_owner && guest.state() == proto::GuestRecord::RESTORING);

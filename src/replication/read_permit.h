@@ -24,6 +24,8 @@ class ReadPermit {
   // Whether the ledger has the reader restore the guest, or make a replica.
   bool is_for_recovery() const { return is_for_recovery_; }
   bool is_counted_as_whole() const;  // this host's own replica of the image
+  // Empty unless an open drain has the reader copy the image from here.
+  const proto::HostAssignments::OffRackCopy& off_rack_copy() const { return off_rack_copy_; }
 
  private:
   bool is_for(const std::string& gang, LogId log, uint64_t manifest) const;
@@ -36,6 +38,7 @@ class ReadPermit {
   Semaphore working_;
   std::optional<proto::Image> image_;  // once the ledger has allowed it
   std::vector<proto::HostRecord> holders_;
+  proto::HostAssignments::OffRackCopy off_rack_copy_;
   std::set<Extent> frames_;
   bool has_all_frames_ = false;
   bool is_for_recovery_ = false;

@@ -76,7 +76,7 @@ Task<Frame> RepairingReader::read(Extent extent) {
   std::optional<Error> unasked;
   for (Holder& holder : holders_) {
     try {
-      const Frame frame = co_await fetch(holder, extent);
+      const Frame frame = co_await rebuild_or_fetch(holder, extent);
       ++fetched_;
       on_read();
       // A guest can be restored even if this disk takes nothing.
@@ -113,20 +113,33 @@ Task<> RepairingReader::store(Extent extent, Frame frame) {
   log_->mark_as_recovery();
 }
 
-Task<Frame> RepairingReader::fetch(Holder& holder, Extent extent) {
-  {
-    const Semaphore::Permit permit = co_await dialling_.acquire();
-    if (!std::exchange(holder.dialled, true)) {
-      holder.connection =
-          co_await member_.network().dial(holder.host.name(), holder.host.address());
-    }
-  }
+Task<> RepairingReader::dial(Holder& holder) {
+  const Semaphore::Permit permit = co_await dialling_.acquire();
+  if (!std::exchange(holder.dialled, true))
+    holder.connection = co_await member_.network().dial(holder.host.name(), holder.host.address());
   if (!holder.connection) throw Error(Error::kUnknown, "{} cannot be reached", holder.host.name());
+}
+
+proto::GetFrame RepairingReader::request_for(Extent extent) const {
   proto::GetFrame request;
   request.set_gang(image_.gang());
   request.set_log(image_.log());
   request.set_manifest(image_.manifest());
   request.set_extent(extent.bits);
+  return request;
+}
+
+Task<Frame> RepairingReader::rebuild_or_fetch(Holder& holder, Extent extent) {
+  co_await dial(holder);
+  if (rebuild && holder.connection->peer().rack != member_.rack()) {
+    if (auto frame = co_await rebuild(holder.connection, request_for(extent))) co_return *frame;
+  }
+  co_return co_await fetch(holder, extent);
+}
+
+Task<Frame> RepairingReader::fetch(Holder& holder, Extent extent) {
+  co_await dial(holder);
+  const proto::GetFrame request = request_for(extent);
   const auto reply = co_await holder.connection->call_with<proto::Done>(request, {}, 10min);
   if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "that is another frame");
   const Frame frame = Frame::check(log_->key(), reply.payload);

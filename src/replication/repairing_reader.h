@@ -25,6 +25,8 @@ class RepairingReader {
   Task<> replace_wrong_frames();
 
   std::function<void()> on_read = [] {};  // is called for each frame that it has read
+  // Is tried first for a frame that only another rack has. Optional.
+  std::function<Task<std::optional<Frame>>(net::ConnectionPtr holder, proto::GetFrame)> rebuild;
 
   bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
   bool is_all_here() const { return is_all_here_; }  // repair() found each frame on this disk
@@ -42,6 +44,9 @@ class RepairingReader {
   // Until it has had to fetch a frame, it may be only checking a replica that is whole.
   Task<> on_disk(Task<> work);
   Task<Frame> read_here(Extent extent);
+  Task<> dial(Holder& holder);
+  proto::GetFrame request_for(Extent extent) const;
+  Task<Frame> rebuild_or_fetch(Holder& holder, Extent extent);
   Task<Frame> fetch(Holder& holder, Extent extent);
   Frame relabelled(const Frame& frame) const;
   Task<> store(Extent extent, Frame frame);

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "dedup/dedup_session.h"
+#include "proto/move.pb.h"
 #include "replication/image_builder.h"
 #include "transfer/page_sink.h"
 
 namespace gangway::transfer {
 
 enum class SlowHosts { kAsk, kPassOver };
+using Puller = std::function<Task<net::WithPayload<proto::Pulled>>(const proto::Pull&)>;
 
 // What all offers of one transfer share at its destination. Loop only.
 struct Destination {
@@ -19,10 +21,13 @@ struct Destination {
   const std::string label;  // for logs
   const std::shared_ptr<const void> receiving = session->receiving();
   bool stopped = false;
+  Puller puller = nullptr;  // only for a source that is no PageSender
 
   bool is_within_rack() const { return source->peer().rack == session->rack(); }
   bool is_abandoned() const { return stopped || session->stopped(); }
   void check_not_abandoned() const;  // throws Error::kFailed
+
+  Task<net::WithPayload<proto::Pulled>> pull(const net::WithPayload<proto::Pull>& request) const;
 
   // A neighbour that is slow or unreachable has not failed until the rack's leader says so. Then it
   // is taken to have nothing. With kPassOver the result is absent once it is known to be slow.

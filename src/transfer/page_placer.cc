@@ -43,7 +43,7 @@ void PagePlacer::record(const Written& written, PulledSize size) {
   }
   replication::Writer& writer = *session.writer();
   const vault::Extent extent = writer.append(*written.frame, std::move(callbacks));
-  if (crossed) {
+  if (crossed && !destination_.puller) {
     proto::PullAck ack;
     ack.set_offer(offer_.id);
     ack.set_which(write_bitmap(pages.which));

@@ -14,6 +14,9 @@ class PageReceiver {
   PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink,
                net::ConnectionPtr source, std::string label);
 
+  // For a source that is no PageSender. It is sent no PullAck.
+  void pull_with(Puller puller) { destination_.puller = std::move(puller); }
+
   // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.
   Task<proto::Accepted> accept(const proto::Offer& offer);
   // Makes the open offers fail soon, and refuses any more.

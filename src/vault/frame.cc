@@ -39,7 +39,7 @@ struct Fields {
   uint32_t plain_size;
   Kind kind;
   Origin origin;
-  std::array<uint8_t, 2> unused;
+  uint16_t spare_blocks;  // of zeros, at the end of the body
 };
 constexpr size_t kNamesOffset = sizeof(Header) + sizeof(Fields);
 static_assert(kNamesOffset == 64);
@@ -69,7 +69,8 @@ std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const LogKey& key, 
   const auto fields = load<Fields>(plain.data());
   Frame::Label label{fields.kind, fields.origin,
                      std::vector<page::Fingerprint>(header.fingerprints),
-                     whole_blocks(body_offset(header.fingerprints) + fields.packed_size)};
+                     whole_blocks(body_offset(header.fingerprints) + fields.packed_size) +
+                         fields.spare_blocks * kBlockSize};
   for (size_t i = 0; i < header.fingerprints; ++i) {
     label.fingerprints[i] =
         load<page::Fingerprint>(&plain[sizeof fields + i * sizeof(page::Fingerprint)]);
@@ -101,13 +102,15 @@ Opened open(const LogKey& key, const Buffer& bytes) {
 
 Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t plain_size) {
   GANGWAY_CHECK(key.cipher != nullptr && label.fingerprints.size() <= kMaxPagesInFrame);
-  if (packed.size() > kMaxFrameBytes - kBlockSize || plain_size > kMaxPlainSize) {
+  if (packed.size() > kMaxFrameBytes - kBlockSize || plain_size > kMaxPlainSize ||
+      label.size > kMaxFrameBytes) {
     throw Error(Error::kInvalid, "{} bytes are too many for one frame of the vault", packed.size());
   }
   Header header{.magic = kMagic, .fingerprints = static_cast<uint32_t>(label.fingerprints.size())};
   GANGWAY_CHECK(RAND_bytes(header.nonce.data(), header.nonce.size() - 1) == 1);
   const size_t label_end = body_offset(header.fingerprints);
-  const Buffer bytes(whole_blocks(label_end + packed.size()));
+  const size_t needed = whole_blocks(label_end + packed.size());
+  const Buffer bytes(std::max(needed, whole_blocks(label.size)));
   store_at(bytes.data(), header);
   const Bytes authenticated = bytes.span().first(kAuthenticatedSize);
 
@@ -118,7 +121,8 @@ Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t pl
       .packed_size = static_cast<uint32_t>(packed.size()),
       .plain_size = static_cast<uint32_t>(plain_size),
       .kind = label.kind,
-      .origin = label.origin};
+      .origin = label.origin,
+      .spare_blocks = static_cast<uint16_t>((bytes.size() - needed) / kBlockSize)};
 
   store_at(bytes.data() + sizeof header, fields);
   std::ranges::copy(label.fingerprints,

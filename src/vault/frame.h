@@ -67,7 +67,7 @@ class Frame {
     Kind kind = Kind::kPages;
     Origin origin = Origin::kRack;
     std::vector<page::Fingerprint> fingerprints;  // of its pages
-    size_t size = 0;                              // of the whole frame; set by Frame
+    size_t size = 0;                              // of the whole frame; make() pads it to this
   };
 
   struct Contents {

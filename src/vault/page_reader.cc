@@ -20,18 +20,16 @@ struct StoredPatch : Patch {
   Bytes bytes;
 };
 
+Error malformed_patches() { return Error(Error::kCorrupt, "a frame of patches is malformed"); }
+
 std::vector<StoredPatch> read_patches(const Frame::Contents& frame) {
-  const Error malformed(Error::kCorrupt, "a frame of patches is malformed");
-  if (frame.plain.size() < frame.pages * kPatchHeader) throw Error(malformed);
-  std::vector<StoredPatch> patches(frame.pages);
-  Bytes rest = frame.plain.span().subspan(frame.pages * kPatchHeader);
-  for (size_t i = 0; i < patches.size(); ++i) {
-    const uint8_t* header = frame.plain.data() + i * kPatchHeader;
-    patches[i].base = load<Location>(header);
-    patches[i].blocks = load<page::BlockMask>(header + sizeof(Location));
-    const size_t size = page::size_of(patches[i].blocks);
-    if (size > rest.size()) throw Error(malformed);
-    patches[i].bytes = rest.first(size);
+  const Buffer headers = patch_headers_of(frame);
+  Bytes rest = frame.plain.span().subspan(headers.size());
+  std::vector<StoredPatch> patches;
+  for (const Patch& patch : read_patch_headers(headers.span(), frame.pages)) {
+    const size_t size = page::size_of(patch.blocks);
+    if (size > rest.size()) throw malformed_patches();
+    patches.push_back({patch, rest.first(size)});
     rest = rest.subspan(size);
   }
   return patches;
@@ -73,6 +71,21 @@ Buffer write_patches(std::span<const Patch> patches, Bytes pages) {
     page::append_blocks(pages.subspan(i * kPageSize, kPageSize), patches[i].blocks, plain);
   }
   return Buffer::copy_of(as_bytes(plain));
+}
+
+Buffer patch_headers_of(const Frame::Contents& frame) {
+  if (frame.plain.size() < frame.pages * kPatchHeader) throw malformed_patches();
+  return frame.plain.slice(0, frame.pages * kPatchHeader);
+}
+
+std::vector<Patch> read_patch_headers(Bytes headers, size_t pages) {
+  if (headers.size() != pages * kPatchHeader) throw malformed_patches();
+  std::vector<Patch> patches(pages);
+  for (size_t i = 0; i < pages; ++i) {
+    const uint8_t* header = &headers[i * kPatchHeader];
+    patches[i] = {load<Location>(header), load<page::BlockMask>(header + sizeof(Location))};
+  }
+  return patches;
 }
 
 Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,

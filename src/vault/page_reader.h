@@ -18,6 +18,10 @@ struct Patch {
 
 // What a frame of Kind::kPatches holds for these pages. Any thread.
 Buffer write_patches(std::span<const Patch> patches, Bytes pages);
+// The part of such a frame that is not its pages' bytes, and its meaning. Both throw
+// Error::kCorrupt.
+Buffer patch_headers_of(const Frame::Contents& frame);
+std::vector<Patch> read_patch_headers(Bytes headers, size_t pages);
 
 using ContentsSource = std::function<Task<Frame::Contents>(Extent)>;
 

@@ -32,21 +32,18 @@ def distinct_pages(lab, *guests):
     return len(pages - {bytes(4096)})
 
 
-def test_a_move_takes_the_pages_that_an_off_rack_replica_has_brought(lab):
+def test_a_move_and_an_off_rack_replica_share_their_pages(lab):
     lab.up(scenario(vms(count=2, **CLONES), hosts=(2, 2), host_memory="12MiB", cap="400Mbps"))
     lab.drain("r01")
     lab.gangway("uncordon", "r01")
     moved, copied = drain_and_count(lab, "r02-h01")
-    assert copied > 0
-    assert moved + copied <= distinct_pages(lab, "web-0001", "web-0002")
+    assert ask(lab, "status")["images"]["off_rack"] == 1
+    assert moved + copied == distinct_pages(lab, "web-0001", "web-0002")
     for guest in lab.vms():
         pause, resume = lab.log(guest)[-2:]
         assert pause["sha256"] == resume["sha256"]
 
 
-# Open: each log is copied by itself.
-# Breaks: A8
-@pytest.mark.xfail(strict=True, reason="journal/bugs/off-rack-replicas-repeat-each-others-pages.md")
 def test_off_rack_replicas_of_two_logs_share_their_pages(lab):
     lab.up(scenario(vms(count=3, **CLONES), hosts=(3, 2), cap="400Mbps"))
     for host in ("r01-h01", "r01-h02", "r01-h03"):

@@ -99,7 +99,12 @@ proto::HostAssignments MemoryLedger::assignments(const proto::ListAssignments&,
       *reply.add_guests() = guest;
   }
   for (const auto& [name, host] : hosts) *reply.add_hosts() = host;
-  for (const std::string& gang : open_gangs) reply.add_open_gangs(gang);
+  for (const std::string& gang : open_gangs) {
+    reply.add_open_gangs(gang);
+    const auto key_of = [&](const std::string& host) { return ticket_key(gang, host); };
+    for (const auto& [name, guest] : guests)
+      ledger::list_off_rack_copies(guest, gang, caller.name, key_of, reply);
+  }
   if (alter_assignments) alter_assignments(reply);
   return reply;
 }

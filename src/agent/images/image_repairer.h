@@ -1,6 +1,8 @@
 #pragma once
 
+#include "agent/images/off_rack_copy.h"
 #include "agent/local_guests.h"
+#include "dedup/service.h"
 #include "ledger/client/fenced_client.h"
 #include "rack/member.h"
 #include "vault/vault.h"
@@ -17,10 +19,12 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image,
 class ImageRepairer {
  public:
   ImageRepairer(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                const LocalGuests& local_guests, std::function<void()> on_copied_across)
+                dedup::Service& dedup, const LocalGuests& local_guests,
+                std::function<void()> on_copied_across)
       : vault_(vault),
         member_(member),
         ledger_(ledger),
+        dedup_(dedup),
         guests_(local_guests),
         on_copied_across_(std::move(on_copied_across)) {}
 
@@ -48,11 +52,13 @@ class ImageRepairer {
   Task<> repair_each(std::vector<proto::GuestRecord> records,
                      const proto::HostAssignments& assignments);
   Task<> copy_across(std::vector<proto::GuestRecord> records, proto::HostAssignments assignments);
+  Task<std::shared_ptr<OffRackCopy>> join_drain_of(const proto::GuestRecord& record);
   Task<> repair_one(const proto::GuestRecord& record, const proto::HostAssignments& assignments);
 
   vault::Vault& vault_;
   rack::Member& member_;
   ledger::FencedLedgerClient& ledger_;
+  dedup::Service& dedup_;
   const LocalGuests& guests_;
   const std::function<void()> on_copied_across_;
   std::vector<proto::Image> held_;

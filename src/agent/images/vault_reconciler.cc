@@ -39,12 +39,12 @@ std::vector<proto::Image> images_kept_by(const std::string& host,
 }  // namespace
 
 VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
-                                 ledger::FencedLedgerClient& ledger,
+                                 ledger::FencedLedgerClient& ledger, dedup::Service& dedup,
                                  const LocalGuests& local_guests, bool scrubs)
     : vault_(vault),
       member_(member),
       ledger_(ledger),
-      repairer_(vault, member, ledger, local_guests, [this] { wake(); }) {
+      repairer_(vault, member, ledger, dedup, local_guests, [this] { wake(); }) {
   spawn("keeping images", follow_assignments());
   spawn("polling for replica assignments", poll());
   if (scrubs) spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
@@ -54,13 +54,6 @@ void VaultReconciler::wake(bool verify_all) {
   woken_ = true;
   verify_all_ |= verify_all;
   waking_.notify();
-}
-
-std::vector<proto::GuestRecord> VaultReconciler::copied_by(const std::string& gang) const {
-  std::vector<proto::GuestRecord> guests = off_rack_;
-  std::erase_if(guests,
-                [&](const auto& guest) { return guest.image().off_rack().drain() != gang; });
-  return guests;
 }
 
 Task<> VaultReconciler::restore(guest::LocalGuest& local_guest, proto::Image image) {
@@ -122,11 +115,6 @@ Task<> VaultReconciler::reconcile() {
       ledger::one_record_per_image(co_await ledger_.unfenced().assignments());
   if (verify_all) verify_all_ = false;
 
-  off_rack_.clear();
-  for (const proto::GuestRecord& guest : assignments.guests()) {
-    if (guest.image().has_off_rack() && ledger::has_part_in_image(guest, member_.name()))
-      off_rack_.push_back(guest);
-  }
   repairer_.take_assignments(assignments, verify_all);
   const auto is_open = [&](const auto& log) { return has(assignments.open_gangs(), log->gang()); };
   scrubber_.set_images(repairer_.held(), std::ranges::any_of(logs, is_open));

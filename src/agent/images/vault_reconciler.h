@@ -13,7 +13,7 @@ namespace gangway::agent {
 class VaultReconciler {
  public:
   VaultReconciler(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                  const LocalGuests& local_guests, bool scrubs);
+                  dedup::Service& dedup, const LocalGuests& local_guests, bool scrubs);
 
   // Asks it to read its assignments again. Set `verify_all` if the disk may have lost data.
   void wake(bool verify_all = false);
@@ -22,9 +22,6 @@ class VaultReconciler {
   // Error::kCorrupt if every holder has answered and none has a whole image. After any other error,
   // another try may succeed.
   Task<> restore(guest::LocalGuest& local_guest, proto::Image image);
-
-  // The guests whose images that drain has sent to another rack, and which this host holds.
-  std::vector<proto::GuestRecord> copied_by(const std::string& gang) const;
 
   // When a restore or a repair last got further.
   Time worked_at() const { return std::max(restored_at_, repairer_.worked_at()); }
@@ -44,7 +41,6 @@ class VaultReconciler {
   vault::VaultGc gc_{vault_};
   replication::Scrubber scrubber_{vault_};
 
-  std::vector<proto::GuestRecord> off_rack_;
   int restoring_ = 0;
   Time restored_at_;
   bool woken_ = false;

@@ -79,22 +79,6 @@ bool is_restoring_across(const Records& records, const std::string& rack) {
   return false;
 }
 
-// Whether the drain is still copying its hosts' replicas to that rack. They go before its first
-// move there, which then finds their pages in the rack. A copy that is stuck holds up no guest.
-bool awaits_replicas(const DrainState& state, const std::string& rack) {
-  const Records& records = state.cluster.records;
-  if (!value_at(state.cluster.replica_racks, state.id()).contains(rack) ||
-      state.entered.contains(rack) || state.stall.stalled_for() > 2 * StallClock::kReport) {
-    return false;
-  }
-  return std::ranges::any_of(records.hosts_in(state.record), [&](const std::string& host) {
-    return std::ranges::any_of(records.ledger.guests_of(host), [&](const std::string& name) {
-      const proto::GuestRecord& guest = *records.ledger.guests.find(name);
-      return has(guest.image().hosts(), host) && !records.covers(state.record, guest.owner());
-    });
-  });
-}
-
 }  // namespace
 
 // Where sources can send more than destinations can take, their leaders cannot tell how many moves
@@ -244,7 +228,6 @@ bool Dispatcher::is_due(const LeavingGuest& entry) const {
          !cluster_.has_yet_to_settle(entry.name, entry.source) &&
          !cluster_.has_yet_to_settle(entry.name, entry.destination) &&
          cluster_.may_move_more(entry.definition.group()) &&
-         !awaits_replicas(state_, cluster_.records.rack_of(entry.destination)) &&
          (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
 }
 

@@ -8,8 +8,12 @@ Drain::Drain(ClusterView& cluster, const proto::DrainRecord& record,
       replanner_(state_, std::move(others)) {}
 
 void Drain::step(const Changes& changes) {
-  for (const auto& rack : value_at(state_.cluster.replica_racks, state_.id()))
+  const Records& records = state_.cluster.records;
+  for (const auto& rack : value_at(state_.cluster.replica_racks, state_.id())) {
     state_.use_rack(rack);
+    const auto is_drained = [&](const auto& host) { return records.covers(state_.record, host); };
+    if (std::ranges::none_of(records.hosts_in(rack), is_drained)) state_.entered.insert(rack);
+  }
   replanner_.step(state_.follow(changes));
   rebalancer_.step();
   dispatcher_.step();

@@ -1,12 +1,24 @@
 #pragma once
 
+#include <functional>
+
 #include "proto/ledger.pb.h"
 
 // Whose pages a host may fetch from its neighbours. Each fetch also needs a source's ticket.
 namespace gangway::ledger {
 
+// The tenants with which a guest shares pages, as page::Fingerprinter is given them.
+std::string dedup_domain_of(const proto::GuestDefinition& guest);
+
+// Lists the hosts to which that drain has `holder` send the guest's image. `key_of` gives a host's
+// ticket key.
+void list_off_rack_copies(const proto::GuestRecord& guest, const std::string& drain,
+                          const std::string& holder,
+                          const std::function<std::string(const std::string&)>& key_of,
+                          proto::HostAssignments& into);
+
 // Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
-// it. The host is then a destination of that gang.
+// it, or is sending it a replica of the guest's image. The host is then a destination of that gang.
 void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
                     proto::GangAccess::Host& host);
 

@@ -20,6 +20,16 @@ class OffRack : public testing::Test {
     run_until([&] { return image().wanted().empty(); });
     EXPECT_EQ(cluster_.read_image(guest_, host), kContent);
   }
+  // As the open drain would ask for it.
+  void want(const ScriptedGuest& guest, const std::string& host) {
+    proto::Image& record = *cluster_.ledger.guests[guest.name].mutable_image();
+    record.mutable_off_rack()->set_drain(cluster_.gang.id());
+    record.add_wanted(host);
+    cluster_.poke(host);
+  }
+  void await_replicas(const ScriptedGuest& guest) {
+    run_until([&] { return cluster_.ledger.guests[guest.name].image().wanted().empty(); });
+  }
 
   SmallCluster cluster_{{"a1", "b1", "b2", "c1", "c2", "c3"}};
   ScriptedGuest& guest_ = cluster_.boot("a1", kContent);
@@ -30,6 +40,44 @@ TEST_F(OffRack, PagesAreCountedIfTheyCrossTheCore) {
   EXPECT_EQ(image().off_rack().pages(), kPages);
   copy_to("c2");  // from its neighbour
   EXPECT_EQ(image().off_rack().pages(), kPages);
+}
+
+TEST_F(OffRack, ReplicasAndMovesOfOneDrainBringEachPageOnce) {
+  const std::string other_content = pages_from(kPages / 2, kPages);
+  cluster_.close_gang();
+  auto& other = cluster_.boot("a1", other_content);
+  cluster_.move(other, "b2");
+  cluster_.close_gang();
+
+  cluster_.move(cluster_.boot("a1", pages_from(1, 10)), "c3");
+  want(guest_, "c1");
+  want(other, "c2");
+  await_replicas(guest_);
+  await_replicas(other);
+  EXPECT_EQ(cluster_.read_image(guest_, "c1"), kContent);
+  EXPECT_EQ(cluster_.read_image(other, "c2"), other_content);
+  const size_t distinct = kPages / 2 + kPages - 1;
+  EXPECT_EQ(
+      image().off_rack().pages() + cluster_.ledger.guests[other.name].image().off_rack().pages(),
+      distinct - 10);
+  EXPECT_EQ(cluster_.move(cluster_.boot("a1", other_content), "c3").stats().pages().crossed(), 0);
+  EXPECT_EQ(cluster_.arrivals('c'), distinct);
+  EXPECT_EQ(cluster_.resends('c'), 0);
+}
+
+TEST_F(OffRack, FramesOfPatchesAndOfNamesakesAreMadeAnew) {
+  constexpr size_t kMany = 1000;  // some pairs of them share a fingerprint
+  cluster_.close_gang();
+  cluster_.gang.set_fingerprint_bytes(2);
+  auto& guest = cluster_.boot("a1", pages_from(1, kMany));
+  guest.cues.before_pause = [&] {
+    for (PageNumber page = 0; page < kMany; ++page) guest.on("a1").write(page, "x");
+  };
+  EXPECT_GT(cluster_.move(guest, "b1").stats().pages().crossed_as_delta(), 0);
+  want(guest, "c1");
+  await_replicas(guest);
+  EXPECT_EQ(cluster_.read_image(guest, "c1"), guest.memory_at_pause());
+  EXPECT_THAT(cluster_.log(), testing::Not(testing::HasSubstr("copied whole")));
 }
 
 TEST_F(OffRack, ACopyThatCrawlsUnderTheCapHoldsUpNoRebuildFromANeighbour) {

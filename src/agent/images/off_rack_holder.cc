@@ -1,0 +1,124 @@
+#include "agent/images/off_rack_holder.h"
+
+#include <numeric>
+
+#include "ledger/rules/proofs.h"
+#include "page/compression.h"
+#include "page/digest_table.h"
+#include "proto/replica.pb.h"
+#include "rack/pacer.h"
+#include "replication/read_permit.h"
+#include "transfer/wire.h"
+
+namespace gangway::agent {
+namespace {
+
+using replication::ReadPermit;
+
+constexpr size_t kReadsAtOnce = 16;
+
+struct OpenFrame {
+  std::shared_ptr<ReadPermit> permit;
+  vault::Frame::Label label;
+  Buffer patch_headers;
+  Buffer pages;
+};
+
+class Holder {
+ public:
+  Holder(vault::Vault& vault, rack::Member& member) : vault_(vault), member_(member) {}
+
+  Task<proto::FrameOffered> offer(const proto::OfferFrame& request, net::Call& call);
+  Task<proto::Pulled> answer(const proto::PullFromFrame& request, net::Call& call);
+
+ private:
+  Task<OpenFrame> open(const proto::GetFrame& request, net::Connection& reader);
+
+  vault::Vault& vault_;
+  rack::Member& member_;
+  Semaphore reading_{kReadsAtOnce};
+};
+
+Task<OpenFrame> Holder::open(const proto::GetFrame& request, net::Connection& reader) {
+  OpenFrame opened{.permit = co_await ReadPermit::get(vault_, member_, reader, request)};
+  if (!opened.permit) throw Error(Error::kDenied, "a log's peers copy its frames as they are");
+  const vault::Extent extent{request.extent()};
+  co_await opened.permit->require(extent);
+  rack::Pacer::attach(member_, reader)->set_urgency(proto::AskGrant::RECOVERY);
+
+  const Semaphore::Permit turn = co_await reading_.acquire();
+  const auto log = vault_.find(request.gang(), request.log());
+  const vault::Frame frame = co_await log->read(extent);
+  opened.label = *vault::Frame::read_label(log->key(), frame.bytes().span());
+  if (opened.label.kind == vault::Kind::kPatches)
+    opened.patch_headers = vault::patch_headers_of(frame.unpack());
+  std::vector<vault::Location> locations;
+  for (size_t slot = 0; slot < frame.pages(); ++slot)
+    locations.push_back(vault::Location::in(extent, slot));
+  const auto contents_of = [&](vault::Extent each) -> Task<vault::Frame::Contents> {
+    if (each == extent) co_return co_await compute().run([&] { return frame.unpack(); });
+    co_await opened.permit->require(each);
+    co_return co_await log->unpack(each, Priority::kNormal);
+  };
+  opened.pages = Buffer(locations.size() * kPageSize);
+  co_await vault::read_pages(locations, opened.pages.span(), contents_of, Priority::kNormal);
+  co_return opened;
+}
+
+Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::Call& call) {
+  const OpenFrame frame = co_await open(request.frame(), *call.connection);
+  const proto::HostAssignments::OffRackCopy& copy = frame.permit->off_rack_copy();
+  if (copy.drain() != request.drain() || request.attempt() >= page::Fingerprinter::kMaxAttempts)
+    throw Error(Error::kDenied, "that drain sends no such replica to {}", call.caller().name);
+  const proto::Gang gang = (co_await member_.permissions().get(request.drain()))->gang();
+  const page::Fingerprinter fingerprinter(gang.secret(), gang.fingerprint_bytes(),
+                                          copy.dedup_domain(), request.attempt());
+  const page::Prover prover(fingerprinter, member_.name(), call.caller().name);
+  const auto hashes = co_await compute().run([&] { return page::hash_pages(frame.pages.span()); });
+
+  proto::FrameOffered reply;
+  proto::Offer& offer = *reply.mutable_offer();
+  page::DigestTable table(hashes.size());
+  std::vector<PageNumber> pages(hashes.size());
+  std::iota(pages.begin(), pages.end(), 0);
+  std::vector<page::Fingerprint> fingerprints;
+  for (const PageNumber page : pages) {
+    table.set(page, hashes[page]);
+    fingerprints.push_back(fingerprinter(hashes[page].digest));
+    offer.add_proofs(prover(hashes[page].digest));
+  }
+  transfer::write_runs(pages, *offer.mutable_pages());
+  offer.set_fingerprints(transfer::write_fingerprints(fingerprints, gang.fingerprint_bytes()));
+  offer.set_attempt(request.attempt());
+  offer.set_ticket(ledger::make_ticket(copy.ticket_key(), fingerprinter.seed(), fingerprints));
+  reply.set_check(table.check(pages).bytes.data(), transfer::kCheckBytes);
+  reply.mutable_label()->Assign(frame.label.fingerprints.begin(), frame.label.fingerprints.end());
+  reply.set_patch_headers(std::string(as_text(frame.patch_headers.span())));
+  co_return reply;
+}
+
+Task<proto::Pulled> Holder::answer(const proto::PullFromFrame& request, net::Call& call) {
+  const OpenFrame frame = co_await open(request.frame(), *call.connection);
+  const auto wanted = transfer::read_bitmap(request.wanted(), frame.pages.size() / kPageSize);
+  call.reply_payload = co_await compute().run([&] {
+    const Buffer plain(wanted.size() * kPageSize);
+    for (size_t k = 0; k < wanted.size(); ++k)
+      page::copy_page(page::page_at(frame.pages.span(), wanted[k]), page::page_at(plain.span(), k));
+    return page::compress(plain, page::Effort::kCore);
+  });
+  proto::Pulled reply;
+  reply.set_whole(request.wanted());
+  reply.set_whole_bytes(call.reply_payload.size());
+  co_return reply;
+}
+
+}  // namespace
+
+void serve_off_rack_copies(vault::Vault& vault, rack::Member& member) {
+  const auto holder = std::make_shared<Holder>(vault, member);
+  net::Router& router = member.network().router();
+  router.on<proto::OfferFrame>(net::Allow::kHosts, std::bind_front(&Holder::offer, holder));
+  router.on<proto::PullFromFrame>(net::Allow::kHosts, std::bind_front(&Holder::answer, holder));
+}
+
+}  // namespace gangway::agent

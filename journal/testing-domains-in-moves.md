@@ -45,4 +45,4 @@ The known race on processor 0's `hflags2` was our first guess, but nothing in th
 A kernel option could not be shown to help without thousands of boots. At first the lab reset a guest that printed that line before its first check.
 A later lab hung without meeting that rule, and its console was not kept. So the lab now resets any such guest that makes no check for 90 s while the lab starts, and prints the end of its console.
 
-**The boot hang is not cured.** With the reset in place, three of six labs of `domains.toml` on an idle machine still had a guest that did not boot. In later runs, one guest's console was still empty after 45 s.
+**That was no cure.** With the reset in place, three of six labs of `domains.toml` on an idle machine still had a guest that did not boot. In later runs, one guest's console was still empty after 45 s. [The cause](boot-hang.md) was found later.

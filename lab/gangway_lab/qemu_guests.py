@@ -16,7 +16,6 @@ from .errors import LabError
 from .layout import guest_parts, read_lines
 
 _TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
-_HUNG_AFTER = 90  # seconds without a check. A guest boots in 6, and then checks every second
 
 
 def check_available():
@@ -33,6 +32,7 @@ def command_line(layout, scenario, guest, guest_network):
     seed = seed_of(scenario, guest)
     # Without no_timer_check, Linux may give up booting on a busy machine.
     words = ["console=ttyS0 quiet no_timer_check", f"lab_role={guest.family.qemu} lab_seed={seed}"]
+    words.append("maxcpus=1")  # lab/linux/init starts the others, and says why
     if guest_network:
         words.append(f"lab_address={guest_network.addresses[guest.name]}")
     if guest.family.own_disk:
@@ -58,7 +58,7 @@ def checks(layout, name):
     return re.findall(r"check (\w+) (ok|FAILED)", console)
 
 
-def _wait_for_checks(layout, guests, before, rounds, meanwhile=lambda: None):
+def _wait_for_checks(layout, guests, before, rounds):
     """Those that have reported on each of their jobs that many times, beyond the checks `before`."""
 
     def reported(guest):
@@ -69,33 +69,16 @@ def _wait_for_checks(layout, guests, before, rounds, meanwhile=lambda: None):
 
     deadline = time.monotonic() + _TIMEOUT
     while not all(map(reported, guests)) and time.monotonic() < deadline:
-        meanwhile()
         time.sleep(0.2)
     return [guest for guest in guests if reported(guest)]
 
 
 def wait_until_working(layout, guests):
-    """A guest with several emulated processors now and then hangs as it starts. It is reset once."""
-    several = [g for g in guests if max(g.family.hardware.vcpus, g.family.hardware.numa) > 1]
-    progress = {guest.name: (0, time.monotonic()) for guest in several}  # checks, and since when
-
-    def last_words(guest):
-        return layout.guest_console(guest.name).read_text(errors="replace")[-1000:]
-
-    def reset_hung_guests():
-        for guest in list(several):
-            count, since = progress[guest.name]
-            if (now := len(checks(layout, guest.name))) != count:
-                progress[guest.name] = now, time.monotonic()
-            elif time.monotonic() > since + _HUNG_AFTER:
-                print(f"lab: resetting {guest.name}, hung after {last_words(guest)!r}", flush=True)
-                libvirt_host.virsh(layout.host(guest.host), "reset", guest.name)
-                several.remove(guest)
-
-    working = _wait_for_checks(layout, guests, {}, 1, meanwhile=reset_hung_guests)
+    working = {guest.name for guest in _wait_for_checks(layout, guests, {}, rounds=1)}
     for guest in guests:
-        if guest not in working:
-            raise LabError(f"{guest.name} did not boot; its console ends {last_words(guest)!r}")
+        if guest.name not in working:
+            last_words = layout.guest_console(guest.name).read_text(errors="replace")[-1000:]
+            raise LabError(f"{guest.name} did not boot; its console ends {last_words!r}")
 
 
 def with_snapshots(guests):

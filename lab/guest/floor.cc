@@ -107,12 +107,15 @@ class Survey {
         if (verdicts_[i][page] == Verdict::kFromItsRack) own.push_back({i, page});
       }
     }
+    std::map<std::string, uint64_t> tenant_bytes;
     for (const auto& [tenant, places] : by_tenant) {
       floor.distinct_pages += places.size();
-      floor.bytes += compressed_size(places);
+      floor.bytes += tenant_bytes[tenant] = compressed_size(places);
     }
     for (const auto& [key, places] : by_rack_and_tenant) {
-      floor.rack_bytes[key.first] += compressed_size(places);
+      const auto& [rack, tenant] = key;
+      floor.rack_bytes[rack] +=
+          places == by_tenant[tenant] ? tenant_bytes[tenant] : compressed_size(places);
     }
     return floor;
   }

@@ -16,7 +16,10 @@ add_dependencies(qemu_probe like_nfs)
 
 add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/spec.cc ../guest/system.cc)
-target_link_libraries(workload crypto xxhash -static)
+target_link_libraries(workload crypto -static)
+# QEMU emulates vector instructions by calls, so plain ones fill and check memory faster.
+target_compile_definitions(workload PRIVATE XXH_INLINE_ALL XXH_VECTOR=XXH_SCALAR)
+target_compile_options(workload PRIVATE -fno-vectorize -fno-slp-vectorize)
 set_target_properties(workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 add_custom_command(

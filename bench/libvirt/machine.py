@@ -38,12 +38,16 @@ class Watch:
         self._thread.join()
 
     def _sample(self):
-        guests = GuestProcessors()
-        while not self._over.wait(_PERIOD):
+        guests, cost = GuestProcessors(), 0
+        while not self._over.wait(
+            max(_PERIOD, 4 * cost)
+        ):  # or 1,000 guests would take a whole core
+            began = time.thread_time()
             if len(self._samples) % 5 == 0:
                 guests.find_new()
             own = {"guests": guests.seconds(), "watching": time.thread_time()}
             self._samples[time.monotonic_ns()] = _counters() | own
+            cost = time.thread_time() - began
 
     def figures(self, begin_ns: int, end_ns: int) -> dict[str, object]:
         """What a run's report gets. The CPU time is the drain's only on an idle machine."""

@@ -5,15 +5,22 @@ from collections.abc import Callable
 
 from virsh import Settings
 
+_NOISE = 0.01
 _STEPS = {
-    "level": (0, 1, 2, 3, 5, 9),
-    "at_once": (1, 2, 4, 8, 16, 32, 64),
-    "channels": (1, 2, 4, 8),
+    "level": (0, 1, 2, 3, 5, 7, 9, 12),
+    "at_once": (1, 2, 4, 8, 16, 32, 64, 128),
+    "channels": (0, 1, 2, 4, 8),
+}
+_BEST = {
+    ("tiny-160", 25e9): Settings(32, 1, 0),
+    ("tiny-1280", 25e9): Settings(32, 1, 0),
 }
 
 
-def first_guess(bits_per_second: float) -> Settings:
+def first_guess(scenario: str, bits_per_second: float) -> Settings:
     """The lower the cap, the more compression pays: see journal/libvirt-lab.md."""
+    if known := _BEST.get((scenario, bits_per_second)):
+        return known
     if bits_per_second <= 500e6:
         return Settings(at_once=8, channels=2, level=5)
     return Settings(at_once=16, channels=2, level=2 if bits_per_second <= 2e9 else 1)
@@ -25,7 +32,9 @@ def tune(best: Settings, seconds_with: Callable[[Settings], float]) -> Settings:
         for direction in (-1, 1):
             while 0 <= (at := steps.index(getattr(best, name)) + direction) < len(steps):
                 other = dataclasses.replace(best, **{name: steps[at]})
-                if seconds_with(other) >= seconds_with(best):
+                if other.level and not other.channels:
+                    other = dataclasses.replace(other, level=0)  # only channels can compress
+                if seconds_with(best) * (1 - _NOISE) <= seconds_with(other):
                     break
                 best = other
     return best

@@ -18,14 +18,15 @@ from gangway_lab.network import MTU
 @dataclasses.dataclass(frozen=True)
 class Settings:
     at_once: int
-    channels: int
+    channels: int  # 0 for one plain stream
     level: int  # of zstd; 0 for no compression
 
     def arguments(self, name, address):
         zstd = ("--compressed", "--comp-methods", "zstd", "--comp-zstd-level", self.level)
         return [
-            *"migrate --live --p2p --persistent --undefinesource --tls --parallel".split(),
-            *("--parallel-connections", self.channels, *(zstd if self.level else ())),
+            *"migrate --live --p2p --persistent --undefinesource --tls".split(),
+            *(("--parallel", "--parallel-connections", self.channels) if self.channels else ()),
+            *(zstd if self.level else ()),
             *("--migrateuri", f"tcp://{address}", name),
             f"qemu+tls://{address}:{libvirt_host.TLS_PORT}/system?pkipath={libvirt_host.PKI}",
         ]
@@ -46,6 +47,7 @@ class Fleet:
         cluster.start_domains()
         qemu_guests.wait_until_working(layout, self._guests)
         cluster.guest_network.call_everyone()
+        self._away = {}  # the host of each guest that has left its own
         time.sleep(scenario.after)
 
     def _give_address(self, host, device):
@@ -67,16 +69,22 @@ class Fleet:
             Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 524288")
 
     def drain(self, settings):
-        """Moves every guest to the other racks, and returns figures as the lab's report has them."""
+        """Moves every guest to the other racks, or back if it is there.
+
+        Returns figures as the lab's report has them.
+        """
         cluster, guests = self._cluster, self._cluster.scenario.leaving()
         racks = [cluster.scenario.racks[rack].hosts for rack in cluster.scenario.destinations()]
         hosts = [host for row in itertools.zip_longest(*racks) for host in row if host]
 
         def move(numbered):
             number, guest = numbered
-            address = cluster.network.addresses[hosts[number % len(hosts)]]
+            source, destination = self._away.pop(guest.name, guest.host), guest.host
+            if source == destination:
+                destination = self._away[guest.name] = hosts[number % len(hosts)]
+            address = cluster.network.addresses[destination]
             # The host's `enter` script would add a dozen mounts to the time of each migration.
-            beside = ("nsenter", "--mount", "--target", cluster.hosts[guest.host].libvirt.pid())
+            beside = ("nsenter", "--mount", "--target", cluster.hosts[source].libvirt.pid())
             virsh = ("virsh", "--connect", "qemu:///system")
             linux.tool(*beside, *virsh, *settings.arguments(guest.name, address))
 
@@ -94,8 +102,7 @@ class Fleet:
             "settings": dataclasses.asdict(settings),
             "core_bytes": core_bytes,
             "pauses": [{"ms": (b["monotonic_ns"] - a["monotonic_ns"]) / 1e6} for a, b in logs],
-            "audit": {"passed": self._all_intact()},
         }
 
-    def _all_intact(self):
+    def all_intact(self):
         return sum(qemu_guests.check_anew(self._layout, self._guests).values()) == len(self._guests)

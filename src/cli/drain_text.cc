@@ -98,8 +98,22 @@ std::string note_on(const api::PlannedMove& move) {
   return joined(notes, "; ");
 }
 
-std::string verdict(const api::Drain& drain) {
+std::string describe_losses(const api::Drain& drain) {
   std::string text;
+  for (const api::Straggler& domain : drain.lost()) {
+    const std::string name = domain.guest().empty() ? "any domains there" : domain.guest();
+    text += domain.destination().empty() ? fmt::format("DOWN {}: {}.\n", name, domain.reason())
+                                         : fmt::format("RESTARTED {}, now on {}: {}.\n", name,
+                                                       domain.destination(), domain.reason());
+  }
+  const auto named = std::ranges::count(drain.lost(), "", &api::Straggler::destination);
+  if (drain.moves().lost() > named)
+    text += fmt::format("DOWN: {} more.\n", drain.moves().lost() - named);
+  return text;
+}
+
+std::string verdict(const api::Drain& drain) {
+  std::string text = describe_losses(drain);
   for (const api::Straggler& domain : drain.stranded())
     text += fmt::format("STRANDED {}: {}.\n", domain.guest(), domain.reason());
   if (drain.state() != DrainRecord::FINISHED) {

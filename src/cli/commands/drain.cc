@@ -94,9 +94,11 @@ api::Report fetch_report(Client& client, const std::string& id) {
                                   {.for_ever = true});
 }
 
-// Whoever asks how a drain has ended gets status 0 only if its places may be switched off now.
+// Whoever asks how a drain has ended gets status 0 only if its places may be switched off now, and
+// it has left no guest down.
 void set_status(Invocation& invocation, const api::Drain& drain) {
-  if (!drain.safe_to_switch_off()) invocation.status = kGuestsLeftBehind;
+  if (!drain.safe_to_switch_off() || drain.moves().lost() > 0)
+    invocation.status = kGuestsLeftBehind;
 }
 
 void see_through(Invocation& invocation, api::Drain drain, const ReportFile& report) {

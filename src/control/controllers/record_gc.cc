@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "control/drain/losses.h"
+
 namespace gangway::control {
 namespace {
 
@@ -52,6 +54,18 @@ std::vector<std::string> old_events(const Records& records) {
   return names;
 }
 
+std::vector<std::string> old_rosters(const Records& records) {
+  std::vector<std::string> names;
+  for (const auto& [name, stored] : records.rosters.all()) {
+    const std::string drain = drain_of_roster(name);
+    if (!records.open_drains().contains(drain) &&
+        !records.ledger.drains.unreadable().contains(drain)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 // Trials are counted apart, so that they never push a real drain's report out.
 Task<> retire_oldest_drain(ClusterView& cluster, bool trial) {
   std::vector<std::pair<etcd::Revision, std::string>> finished;
@@ -80,6 +94,7 @@ Task<> gc_records(ClusterView& cluster) {
   for (const std::string& gang : gangs) co_await remove_moves(cluster, gang);
   if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
   co_await remove(cluster, cluster.records.events, old_events(cluster.records));
+  co_await remove(cluster, cluster.records.rosters, old_rosters(cluster.records));
 }
 
 }  // namespace gangway::control

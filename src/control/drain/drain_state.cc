@@ -37,6 +37,7 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   for (const auto& name : changes.moves) {
     if (const auto* move = cluster.ledger.moves.find(name)) note_move(*move);
   }
+  losses.step(changes);
   knew_guests_ = cluster.is_polled();
   followed_.needs_plan |= !changes.hosts.empty() || changes.places || changes.drains;
   followed_.needs_survey |= !changes.hosts.empty();

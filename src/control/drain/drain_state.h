@@ -3,6 +3,7 @@
 #include <list>
 #include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
+#include "control/drain/losses.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
 
@@ -65,6 +66,7 @@ class DrainState {
   Time last_decision;
   StallClock stall{began};
   Survey survey{cluster};
+  Losses losses{*this};
   Forecast forecast;
   std::map<std::string, SlowHost> slow_hosts;  // all that have been slow in this drain
   std::string awaited_on_hosts;                // while it is closing

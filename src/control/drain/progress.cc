@@ -150,6 +150,7 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
   api::Drain progress = summarise(state.cluster.records, current);
   if (state.closing.is_running()) progress.set_state(proto::DrainRecord::CLOSING);
   add_guests(state, progress);
+  state.losses.add_to(progress);
   for (const auto& [name, pages] : state.off_rack_pages) {
     progress.set_pages_off_rack(progress.pages_off_rack() + pages);
   }

@@ -28,3 +28,23 @@ A small cluster whose control hosts stand in its racks needs a cap of about 270 
 **A store that outgrows a cap in force.** The reserve could stop at half of the cap, and keep the drain's speed. It grows instead, since the promise comes first. It stops where the drain would never end.
 
 **Not tried.** A lower `--snapshot-count` would shorten the log, and so the 16 MiB. A daemon that is far behind could load the records, and not replay their changes.
+
+## Enforcing the room
+
+**The room was only measured, and the measure was wrong.** After 400 moves a member took 10.5 MB in a second, against a reserve of 10. No formula can hold: a transaction that fails is in the log, and
+not in the database. Twelve of 500 kB made a member take 48 Mbit in a second, where its rack kept 4.5.
+
+| option | why not |
+|---|---|
+| always keep 16 MiB | It raises a new cluster's lowest cap to 280 Mbps, and is no bound either |
+| pace etcd's sockets from outside | [It failed before](bugs/paced-member-never-catches-up.md). And a socket that etcd dials, as for a snapshot, has no limit until the next look |
+| a relay with an even pace | Until a follower has answered an append of 1 MiB, etcd sends it again at each heartbeat. The waste grows with the square of that append's time: by arithmetic 270 s at 280 kB/s |
+| a relay that always has its limit | A busy store would use up a second's bytes, and its heartbeats would then wait |
+| **a relay that counts each second's bytes while a member is behind** | Chosen. Bytes pass at full speed up to the limit, which holds at least one whole append |
+
+The supervisor listens at the address for peers, and etcd on loopback. A third of the room goes to each of the two relays between two members, and a sixth to each control daemon that loads or replays the ledger from another host.
+
+**Measured,** on a busy machine: all three cases of `test_cap.py` stay within the reserve. A member that had missed 4 MB voted again after 0.3 s (a partition) and 2.6 s (a reboot), as before.
+
+**The cost.** The least room is 3.75 MiB, so a new cluster's lowest cap rose from 40 to 78 Mbps, in a rack with a control host. From a database of 640 KiB on it is unchanged.
+Each transaction passes two relays. A member counts as behind only after 1.5 s, so what it misses in a shorter absence comes at once.

@@ -10,6 +10,6 @@ The mechanism is likely, but not proven: until a follower answers, etcd's leader
 
 **The fix.** The pacing is undone: the store's redundancy comes before the cap. etcd 3.4 has no setting for the size of an append or for that deadline. To pace only for a while would put off both the burst and the member's return.
 
-**Its cost.** The older bug is open again. A member that had missed 4 MB now votes after 1 to 3 s.
+**Its cost.** The older bug was open again, until [a limit for each second](../lowest-cap.md#enforcing-the-room) closed it. A member that had missed 4 MB voted after 1 to 3 s.
 
 **The test.** `tests/defects/cap/member_under_a_low_cap_catches_up.py`, after a partition and after a reboot.

@@ -1,8 +1,7 @@
 #include "control/reserves.h"
 
-#include <bit>
-
 #include "control/settings.h"
+#include "etcd/catch_up.h"
 #include "ledger/rules/reserve.h"
 
 namespace gangway::control {
@@ -16,17 +15,6 @@ constexpr double kStoreBytesOfMove = 100e3;  // measured: 48 kB, with three memb
 constexpr uint64_t kMegabit = 1'000'000;
 
 uint64_t round_up(uint64_t value, uint64_t step) { return (value + step - 1) / step * step; }
-
-// What a control host that has been away may take within a second. Its member and its daemon each
-// get the database, or else replay its changes. Those are larger, but etcd keeps only 25,000. See
-// journal/lowest-cap.md for the measurements.
-uint64_t catch_up_bytes(uint64_t database) {
-  constexpr uint64_t kChangesPerStoredByte = 4;  // beyond those two copies; measured: up to 3.2
-  constexpr uint64_t kMostForChanges = 16 * kMiB;
-  // In steps, so that the cap which a refusal names is mostly still enough a little later.
-  database = round_up(database, std::max<uint64_t>(64 * kKiB, std::bit_floor(database) / 4));
-  return 2 * database + std::min(kChangesPerStoredByte * database, kMostForChanges);
-}
 
 }  // namespace
 
@@ -48,8 +36,8 @@ std::string rack_of_control_host(const Records& records, const std::string& name
 // At most a minority is behind, and all of those may be served by one member.
 Reserves::Reserves(const Records& records)
     : records_(records),
-      catch_up_bytes_(records.settings.all().size() / 2 *
-                      catch_up_bytes(records.ledger.etcd.database_bytes())) {
+      catch_up_bytes_(std::max(records.settings.all().size(), records.ledger.etcd.members()) / 2 *
+                      etcd::catch_up_room(records.ledger.etcd.database_bytes())) {
   for (const auto& [name, stored] : records.settings.all())
     ++control_hosts_[rack_of_control_host(records, name)];
 }

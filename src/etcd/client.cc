@@ -93,8 +93,10 @@ Outcome outcome_of(const Transaction& transaction, const Json& reply) {
   return outcome;
 }
 
-Task<Page> read_page(Gateway& member, std::string request, Time deadline) {
-  const Json reply = co_await member.call(kRangePath, std::move(request), deadline);
+Task<Page> read_page(Gateway& member, std::string request, Time deadline,
+                     Gateway::Pace pace = nullptr) {
+  const Json reply =
+      co_await member.call(kRangePath, std::move(request), deadline, std::move(pace));
   Page page;
   for (const Json& pair : part_of(reply, "kvs")) page.entries.push_back(entry_from(pair));
   page.more = reply.value("more", false) && !page.entries.empty();
@@ -150,6 +152,7 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
     const uint64_t leader = number_in(status, "leader");
     health.id = number_in(part_of(status, "header"), "member_id");
     health.term = number_in(status, "raftTerm");
+    health.index = number_in(status, "raftIndex");
     health.database_bytes = number_in(status, "dbSize");
     health.leader = leader != 0 && leader == health.id;
     health.learner = status.value("isLearner", false);
@@ -247,9 +250,14 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   });
 }
 
+Task<> Client::await_room(size_t member, size_t bytes) {
+  if (member != own_) co_await catching_up_.take(bytes, room_of_reader(database_bytes_));
+}
+
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const Revision revision = (co_await transact({})).revision;
   const Json list = co_await call("/v3/cluster/member/list", "{}");
+  database_bytes_ = number_in(co_await call("/v3/maintenance/status", "{}"), "dbSize");
   const auto votes = [](const Json& member) { return !member.value("isLearner", false); };
   // This host's own member is one of the two, so that only one copy crosses an uplink.
   std::vector<size_t> order{own_};
@@ -260,7 +268,8 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
   const auto ask = [&](std::string request) -> Task<Page> {
     const Witnesses::Ask ask_member = [this, request](size_t member, Time deadline) {
-      return read_page(*members_[member], request, deadline);
+      return read_page(*members_[member], request, deadline,
+                       [this, member](size_t bytes) { return await_room(member, bytes); });
     };
     const Time began = now();
     try {
@@ -304,8 +313,12 @@ Task<> Client::watch(Revision after, Duration silence,
       {"create_request",
        {{"key", kFirstKey}, {"range_end", kTilde}, {"start_revision", std::to_string(after + 1)}}}};
   Gateway& member = *members_[watched_];
+  Revision present = std::numeric_limits<Revision>::max();  // the store's, when the watch began
+  const auto pace = [&, position = watched_](size_t bytes) -> Task<> {
+    if (after < present) co_await await_room(position, bytes);
+  };
   watched_ = (watched_ + 1) % members_.size();  // for the next watch, since this one can only fail
-  co_await member.stream("/v3/watch", request.dump(), silence, [&](const Json& line) {
+  const auto take_line = [&](const Json& line) {
     const Json& result = part_of(line, "result");
     if (number_in(result, "compact_revision") != 0) {
       throw Error(Error::kNotFound, "the store no longer has the changes after {}", after);
@@ -313,6 +326,7 @@ Task<> Client::watch(Revision after, Duration silence,
     if (!result.is_object() || result.value("canceled", false)) {
       throw Error(Error::kUnknown, "{:.300}", line.dump());
     }
+    present = std::min(present, revision_of(result));
     std::vector<Change> batch;
     for (const Json& event : part_of(result, "events")) {
       batch.push_back({entry_from(part_of(event, "kv")), event.value("type", "") == "DELETE"});
@@ -320,8 +334,11 @@ Task<> Client::watch(Revision after, Duration silence,
         throw Error(Error::kNotFound, "{} has a damaged change after {}", member.name(), after);
       }
     }
-    if (!batch.empty()) changes(std::move(batch));
-  });
+    if (batch.empty()) return;
+    after = batch.back().entry.revision;
+    changes(std::move(batch));
+  };
+  co_await member.stream("/v3/watch", request.dump(), silence, take_line, pace);
 }
 
 Task<std::vector<Client::MemberHealth>> Client::health() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "etcd/catch_up.h"
 #include "etcd/hedge.h"
 #include "net/identity.h"
 
@@ -64,7 +65,8 @@ class Client {
   Task<Outcome> transact(Transaction transaction, Duration timeout = kTimeout);
 
   // The next two calls leave out the keys that begin with a tilde. Those are for large values,
-  // which are read one at a time, by a transaction that expects them to be absent.
+  // which are read one at a time, by a transaction that expects them to be absent. Both read
+  // the past from other hosts no faster than catch_up.h allows.
   //
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
   // Two members must agree on it (etcd/witnesses.h). After a timeout, the next call asks for less
@@ -100,6 +102,7 @@ class Client {
     uint64_t database_bytes = 0;
     uint64_t id = 0;
     uint64_t term = 0;
+    uint64_t index = 0;  // up to which it has the committed log
   };
   // Asks every member. Takes at most a second, and does not throw.
   Task<std::vector<MemberHealth>> health();
@@ -108,6 +111,7 @@ class Client {
   // configuration lacks are listed too, as down. Takes at most three seconds, and does not throw.
   Task<std::vector<MemberHealth>> roll_call();
 
+  size_t members() const { return members_.size(); }
   // The size of the largest member's database, with its history, when health() was last answered.
   uint64_t database_bytes() const { return database_bytes_; }
 
@@ -117,6 +121,7 @@ class Client {
  private:
   void note_answer(const nlohmann::json& header);
   Task<> find_leader();
+  Task<> await_room(size_t member, size_t bytes);
 
   std::vector<std::unique_ptr<Gateway>> members_;
   size_t own_ = 0;  // or the first, if none bears the certificate's name
@@ -126,6 +131,7 @@ class Client {
   MemberHealth leader_;  // as last found
   Time next_search_{};
   uint64_t database_bytes_ = 0;
+  WindowLimiter catching_up_;
 };
 
 }  // namespace gangway::etcd

@@ -5,6 +5,7 @@
 
 #include <boost/beast/http.hpp>
 
+#include "etcd/catch_up.h"
 #include "net/https.h"
 
 namespace gangway::etcd {
@@ -28,6 +29,18 @@ Error::Kind kind_of(int grpc_code) {
 bool has_hung_up(net::HttpsStream& link) {
   pollfd socket{.fd = link.tls.next_layer().socket().native_handle(), .events = POLLIN};
   return poll(&socket, 1, 0) != 0;
+}
+
+void shrink_buffer(net::HttpsStream& link) {
+  link.tls.next_layer().socket().set_option(
+      asio::socket_base::receive_buffer_size(2 * WindowLimiter::kSocketBuffer));
+}
+
+Task<> read_piece(net::HttpsStream& link, http::response_parser<http::string_body>& parser,
+                  const Gateway::Pace& pace) {
+  const size_t bytes =
+      co_await http::async_read_some(link.tls, link.buffer, parser, asio::use_awaitable);
+  if (pace) co_await pace(bytes);
 }
 
 }  // namespace
@@ -57,7 +70,7 @@ Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
   co_return link;
 }
 
-Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
+Task<Json> Gateway::call(std::string path, std::string request, Time deadline, Pace pace) {
   const Semaphore::Permit permit = co_await links_.acquire();
   if (now() >= deadline) throw Error(Error::kUnknown, "the store's member {} is too busy", name_);
   http::response_parser<http::string_body> parser;
@@ -75,8 +88,10 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
       idle_.pop_back();
     }
     link->allow(deadline - now());
+    if (pace) shrink_buffer(*link);
     co_await link->send((request.empty() ? "GET " : "POST ") + path, address_, request);
-    co_await http::async_read(link->tls, link->buffer, parser, asio::use_awaitable);
+    parser.eager(true);
+    while (!parser.is_done()) co_await read_piece(*link, parser, pace);
     if (parser.keep_alive()) idle_.push_back({std::move(link), now()});
   } catch (const std::exception& cause) {
     idle_.clear();  // they have most likely gone the same way
@@ -98,7 +113,7 @@ void Gateway::close_idle() {
 }
 
 Task<> Gateway::stream(std::string path, std::string request, Duration silence,
-                       std::function<void(const Json&)> line) {
+                       std::function<void(const Json&)> line, Pace pace) {
   std::string text;
   auto gather = [&](uint64_t, beast::string_view chunk, beast::error_code&) {
     text.append(chunk.data(), chunk.size());
@@ -109,11 +124,12 @@ Task<> Gateway::stream(std::string path, std::string request, Duration silence,
   parser.on_chunk_body(gather);
   try {
     const std::unique_ptr<Link> link = co_await connect(now() + silence);
+    if (pace) shrink_buffer(*link);
     co_await link->send((request.empty() ? "GET " : "POST ") + path, address_, request);
     while (!parser.is_done() && text.size() < kMaxReply) {
       size_t searched = text.size();
       link->allow(silence);
-      co_await http::async_read_some(link->tls, link->buffer, parser, asio::use_awaitable);
+      co_await read_piece(*link, parser, pace);
       if (credentials_.is_revoked(link->peer)) break;
       for (size_t end = 0; (end = text.find('\n', searched)) != std::string::npos; searched = 0) {
         line(Json::parse(std::string_view(text).substr(0, end)));

@@ -23,11 +23,14 @@ class Gateway {
   Gateway(net::Credentials& credentials, std::string name, std::string address);
   ~Gateway();
 
+  // Is told of each piece of a reply. No more is read until it returns.
+  using Pace = std::function<Task<>(size_t bytes)>;
+
   // POSTs the request, or GETs if that is empty.
-  Task<Json> call(std::string path, std::string request, Time deadline);
+  Task<Json> call(std::string path, std::string request, Time deadline, Pace pace = nullptr);
   // For a reply that is an endless series of lines. Ends only by throwing.
   Task<> stream(std::string path, std::string request, Duration silence,
-                std::function<void(const Json&)> line);
+                std::function<void(const Json&)> line, Pace pace);
 
   // Closes the connections that a burst of calls has left behind. Each holds over 100 kB.
   void close_idle();

@@ -70,9 +70,9 @@ def wait_for(condition, seconds=120):
     return value
 
 
-def etcdctl_command(lab):
+def etcdctl_command(lab, member="control-1"):
     """It works in the namespace of any of the lab's hosts."""
-    host, certs = lab.hosts()["control-1"], lab.layout.certificates
+    host, certs = lab.hosts()[member], lab.layout.certificates
     port = json.loads(lab.layout.description.read_text())["ports"]["store"]
     command = ["etcdctl", "--cacert", certs / "ca.pem"]
     command += ["--cert", certs / "control-1.pem", "--key", certs / "control-1.key"]
@@ -80,9 +80,9 @@ def etcdctl_command(lab):
     return [*map(str, command), "--dial-timeout", "120s", "--command-timeout", "120s"]
 
 
-def etcdctl(lab, *arguments, value=b""):
-    inside = ["ip", "netns", "exec", lab.hosts()["control-1"]["netns"]]
-    command = [*inside, *etcdctl_command(lab), *arguments]
+def etcdctl(lab, *arguments, value=b"", member="control-1"):
+    inside = ["ip", "netns", "exec", lab.hosts()[member]["netns"]]
+    command = [*inside, *etcdctl_command(lab, member), *arguments]
     return subprocess.run(command, input=value, stdout=subprocess.PIPE, check=True).stdout
 
 

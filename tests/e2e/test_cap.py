@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 from gangway_lab import tables
-from harness import BIN, needs_root, scenario, vms, wait_for
+from harness import BIN, etcdctl, needs_root, scenario, vms, wait_for
 from uplinks import fullest_second_into, lowest_cap, peaks
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -42,16 +42,7 @@ def test_pages_get_half_of_a_full_racks_lowest_cap(lab):
     wait_for(lambda: time.sleep(2) or peaks(lab, begin)["r01", "out"] >= cap * 1e6 / 2, 25)
 
 
-# Open: the room is sized by the database, and etcd's log can be much larger than that.
-# Breaks: A10
-OPEN = pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue", strict=False)
-
-
-@pytest.mark.parametrize("moves", [pytest.param(400, marks=OPEN), 1600])
-def test_a_control_host_catches_up_within_its_racks_reserve(lab, moves):
-    """After 400 moves etcd sends its log, which is the tighter case. After 1,600 it sends a snapshot."""
-    guests = vms(count=moves, rack="r03", memory="16KiB", **STILL)
-    lab.up(scenario(guests, hosts=(1, 4, 4), cap="400Mbps"))
+def put_a_follower_in_r01(lab):
     found = status(lab)
     followers = {member["name"] for member in found["store"] if not member["leader"]}
     name = max(followers - {found["coordinator"]})
@@ -70,6 +61,35 @@ def test_a_control_host_catches_up_within_its_racks_reserve(lab, moves):
     ]
     wait_for(lambda: subprocess.run(too_low, capture_output=True).returncode == 2)
     lab.gangway("rack", "set-cap", "r01", "400Mbps")
+    return name, config
+
+
+def test_a_member_gets_a_log_far_larger_than_the_database_within_the_reserve(lab):
+    """A transaction that fails is in the log, and adds nothing to the database."""
+    lab.up(scenario(vms(count=1, memory="16KiB", **STILL), hosts=(1, 1), cap="400Mbps"))
+    name, _ = put_a_follower_in_r01(lab)
+    other = min({"control-1", "control-2"} - {name})
+    lab.command("strike", "partition", name)
+    failing = b'mod("absent") = "1"\n\nput absent ' + b"x" * 500_000 + b"\n\n\n"
+    for _ in range(12):
+        assert b"FAILURE" in etcdctl(lab, "txn", value=failing, member=other)
+    reserve = lowest_cap(lab, "r01") * 1e6 / 2
+    assert reserve < 8 * 12 * len(failing)
+
+    def come_back():
+        lab.command("undo")
+        wait_for(lambda: all(member["healthy"] for member in status(lab)["store"]), 60)
+
+    with running(lab, name, "sleep", "600") as inside:
+        assert 8 * len(failing) < fullest_second_into(inside.pid, come_back) <= reserve
+
+
+@pytest.mark.parametrize("moves", [400, 1600])
+def test_a_control_host_catches_up_within_its_racks_reserve(lab, moves):
+    """After 400 moves etcd sends its log, which is the tighter case. After 1,600 it sends a snapshot."""
+    guests = vms(count=moves, rack="r03", memory="16KiB", **STILL)
+    lab.up(scenario(guests, hosts=(1, 4, 4), cap="400Mbps"))
+    name, config = put_a_follower_in_r01(lab)
     lab.command("strike", "partition", name)
     lab.drain("r03", "--to", "r02")
     reserve = lowest_cap(lab, "r01") * 1e6 / 2  # moves may be using the other half

@@ -122,8 +122,9 @@ std::string peer_url(const std::string& client_address) {
   return "https://" + address_of(client_address, Port::kPeers);
 }
 
-Member::Member(const SupervisorSettings& settings)
+Member::Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_peers)
     : settings_(settings),
+      for_peers_(std::move(for_peers)),
       files_(settings.data_dir / "store", run_dir_of(settings), settings.boot_id),
       merged_list_(memfd_create("revoked", MFD_CLOEXEC), "the merged revocation list") {
   if (!merged_list_) throw system_error("making a file for the merged revocation list");
@@ -170,8 +171,7 @@ Path Member::trusted_authority() const {
 void Member::start(const Members& cluster, const char* how) {
   GANGWAY_CHECK(child_ == 0);
   const std::string& address = settings_.members.at(settings_.name);
-  const auto listen_url = [&](Port port) {  // etcd listens only on numeric addresses
-    const auto endpoint = net::parse_address(address_of(address, port));
+  const auto listen_url = [](const auto& endpoint) {  // etcd listens only on numeric addresses
     return fmt::format("https://{}:{}", endpoint.address().to_string(), endpoint.port());
   };
   std::vector<std::string> peers;
@@ -181,9 +181,9 @@ void Member::start(const Members& cluster, const char* how) {
       "etcd",
       "--name=" + settings_.name,
       "--data-dir=" + files_.etcd().string(),
-      "--listen-client-urls=" + listen_url(Port::kClients),
+      "--listen-client-urls=" + listen_url(net::parse_address(address)),
       "--advertise-client-urls=https://" + address,
-      "--listen-peer-urls=" + listen_url(Port::kPeers),
+      "--listen-peer-urls=" + listen_url(for_peers_),
       "--initial-advertise-peer-urls=" + peer_url(address),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       how,

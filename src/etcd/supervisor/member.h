@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <boost/asio/ip/tcp.hpp>
+
 #include "etcd/supervisor/store_directory.h"
 #include "etcd/supervisor/supervisor.h"
 
@@ -24,7 +26,8 @@ std::string client_address_in(const std::string& peer_url);
 // Every call blocks, briefly, and throws Error.
 class Member {
  public:
-  explicit Member(const SupervisorSettings& settings);
+  // etcd listens at `for_peers`: see peer_relay.h.
+  Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_peers);
   ~Member() { stop(); }
 
   void start_from_log(proto::StartMember::How how = proto::StartMember::FROM_LOG);
@@ -48,6 +51,7 @@ class Member {
   Path trusted_authority() const;
 
   const SupervisorSettings& settings_;
+  const asio::ip::tcp::endpoint for_peers_;
   StoreDirectory files_;
   const File merged_list_;  // in memory; see revocations.h
   File lock_;

@@ -10,6 +10,7 @@
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/membership.h"
+#include "etcd/supervisor/peer_relay.h"
 #include "etcd/supervisor/quorum_recovery.h"
 #include "etcd/supervisor/removal.h"
 #include "etcd/supervisor/space.h"
@@ -44,7 +45,7 @@ class Supervisor {
         network_(credentials_, address_of(settings_.members.at(settings_.name), Port::kSupervisor),
                  settings_.failure_timeout),
         recovery_(settings_, network_),
-        member_(settings_),
+        member_(settings_, relay_.etcd_address()),
         membership_(settings_, credentials_),
         disk_(settings_.data_dir / "store" / "probe") {}
 
@@ -62,6 +63,7 @@ class Supervisor {
     router.on<proto::DisconnectMember>(
         kControl, [this](const auto& order, net::Call&) { return disconnect(order); });
     network_.listen();
+    relay_.start();
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
@@ -333,6 +335,7 @@ class Supervisor {
   net::Credentials credentials_;
   net::Network network_;
   QuorumRecovery recovery_;
+  PeerRelay relay_{settings_, credentials_};
   Member member_;
   StoreDirectory& files_ = member_.files();
   Membership membership_;

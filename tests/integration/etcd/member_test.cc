@@ -20,7 +20,7 @@ class Seal : public testing::Test {
   bool run_supervisor(const Path& run_dir) {
     const SupervisorSettings settings{
         .data_dir = scratch_ / "disk", .run_dir = run_dir, .tls = tls_, .boot_id = "1"};
-    Member member(settings);
+    Member member(settings, {});
     const bool was_current = member.files().is_current();
     const StoreDirectory::Seal seal = member.files().break_seal();
     member.note_caught_up();

@@ -1,6 +1,7 @@
 // Blackouts around the moment at which a learner gets its vote.
 #include "etcd/gateway.h"
 #include "etcd/supervisor/member.h"
+#include "net/network.h"
 #include "support/store_cluster.h"
 
 namespace gangway::etcd {
@@ -29,7 +30,8 @@ class Promotion {
           cluster.etcd().call("/v3/cluster/member/" + path, seat.is_null() ? add : request_));
     }
     co_await cluster.put("caught-up", kMark);
-    member_ = std::make_unique<Member>(settings_);
+    member_ = std::make_unique<Member>(
+        settings_, net::parse_address(address_of(cluster.members().at("c2"), Port::kPeers)));
     const Path database = member_->files().etcd() / "member/snap/db";
     while (!exists(database) || read_file(database).find(kMark) == std::string::npos) {
       if (!member_->running()) member_->start_empty(cluster.members(), std::nullopt);

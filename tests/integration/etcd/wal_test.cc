@@ -50,7 +50,7 @@ TEST(Wal, AnUntestedEtcdIsRefusedBeforeAnythingIsChanged) {
   const std::string path = std::getenv("PATH");
   setenv("PATH", (scratch / "").c_str(), 1);
   const SupervisorSettings settings{.data_dir = scratch / "data"};
-  EXPECT_THAT([&] { const Member member(settings); }, Fails(Error::kInvalid, "3.40.1"));
+  EXPECT_THAT([&] { const Member member(settings, {}); }, Fails(Error::kInvalid, "3.40.1"));
   setenv("PATH", path.c_str(), 1);
   EXPECT_FALSE(exists(settings.data_dir));
 }

@@ -39,7 +39,7 @@ and get a snapshot there, or be migrated on. The source would boot the base imag
 Only a destination that has neither a file nor the domain gives it back.
 
 **Every winner makes up for a missed autostart.** A source to which the domain had been returned then booted its old definition, under a snapshot that had been
-made at the destination. Now such a source starts nothing. For a like reason a domain is returned only when every other host has said that it lacks it, or is confirmed off.
+made at the destination. Now such a source starts nothing. For a like reason a domain is returned only when every other host [has said that it lacks it](bugs/returned-domain-is-defined-twice.md).
 
 **The source clears autostart,** as a second fence beside the hook. We built that first, and an old test showed its price: during the whole move
 `virsh autostart --disable` succeeded and did nothing, and the winner then switched autostart on again. Now the source leaves it alone, and a change aborts the move like any edit.

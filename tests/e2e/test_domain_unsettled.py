@@ -51,6 +51,21 @@ def accept_the_store(lab):
     lab.gangway("store", "accept", ask(lab, "status")["store_id"])
 
 
+def test_a_domain_is_not_returned_while_a_host_that_is_off_has_it(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    _, host = arrive_without_a_daemon(fleet, "web")
+    (other,) = set(DESTINATIONS) - {host}
+    lab.command("strike", "kill", other)
+    fleet.domain(host, "web").migrateToURI3(fleet.uris[other], {}, LIVE | WITH_DEFINITION)
+    fleet.cut_power(host)
+    fleet.cut_power(other)
+    wait_for(lambda: f"({other}), run `gangway vm settle web" in lab.vms()["web"]["last_error"])
+    lab.command("undo")
+    wait_for(lambda: not move_files(lab))
+    assert list(fleet.copies("web")) == [other]
+
+
 @pytest.mark.parametrize("how", ["live", "with its definition", "and stopped"])
 def test_a_domain_that_is_migrated_on_before_the_commit_keeps_one_definition(lab, how):
     fleet = Fleet(lab)

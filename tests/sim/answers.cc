@@ -40,7 +40,7 @@ std::vector<Fact> find_facts() {
     Fact& fact = facts.emplace_back(uuid);
     // Its move may have left it shut off at the other end, while this copy waits for its daemon.
     const bool may_be_spare = domain.qemu->hold && !record_of_domain(uuid);
-    fact.is_due = domain.wish == Domain::Wish::kRunning && !domain.is_untraceable &&
+    fact.is_due = domain.wish == Domain::Wish::kRunning &&
                   ((domain.qemu->alive && !may_be_spare) || !domain.may_be_off);
     for (const Qemu& qemu : qemus()) {
       if (qemu.uuid != uuid || !qemu.alive) continue;

@@ -24,7 +24,6 @@ void check_places() {
         places.push_back(machine.name);
     }
     require(definitions > 0, "promise 3: no host has the definition of {}", domain.name);
-    if (domain.is_untraceable) continue;
     require(places.size() <= 1, "promise 2: {} runs or can be started on {}", domain.name,
             fmt::join(places, " and "));
     if (!domain.qemu->is_the_guest()) continue;
@@ -73,7 +72,6 @@ std::string what_is_wrong_with(const std::string& uuid, const Domain& domain) {
   size_t definitions = 0;
   for (const Machine& machine : world().machines) {
     if (is_fenced(machine, uuid)) return "a move file on " + machine.name;
-    if (domain.is_untraceable) continue;
     const Qemu* qemu = active_on(machine, uuid);
     if (qemu != nullptr && qemu != domain.qemu) return "a QEMU too many on " + machine.name;
     const auto found = libvirtd(machine).definitions.find(uuid);
@@ -85,7 +83,6 @@ std::string what_is_wrong_with(const std::string& uuid, const Domain& domain) {
     if (!is_up && !domain.is_returned && domain.owed_autostart.contains(&machine))
       return "missed its autostart";
   }
-  if (domain.is_untraceable) return "";
   if (definitions != 1) return fmt::format("{} definitions", definitions);
   if (!is_up) return domain.wish == Wish::kStopped || domain.may_be_off ? "" : "ended for nothing";
   const bool is_as_wished = domain.qemu->running == (domain.wish == Wish::kRunning);

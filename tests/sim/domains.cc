@@ -33,12 +33,6 @@ bool is_calm(const Machine& machine) {
          machine.lost_racks.empty();
 }
 
-// It is off, or the store has yet to hear that it has booted.
-bool may_count_as_off(const Machine& machine) {
-  return !machine.powered ||
-         the_store().all<proto::HostRecord>("hosts")[machine.name].boot_id() != machine.boot_id();
-}
-
 void end_daemon(Machine& machine) {
   kill_daemon(machine);
   for (Qemu& qemu : qemus()) {
@@ -61,9 +55,6 @@ void lose_power(Machine& machine) {
     const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
     domain.may_lose_edit |=
         is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
-    const Machine& winner = machine_named(record->owner());
-    domain.is_untraceable |= may_count_as_off(winner) && may_count_as_off(*domain.qemu->machine) &&
-                             !libvirtd(winner).definitions.contains(uuid);
   }
   for (Qemu& qemu : qemus()) {
     if (qemu.machine == &machine) qemu.alive = qemu.running = false;
@@ -169,7 +160,6 @@ void try_to_start(const std::string& uuid, Domain& domain) {
 
 // All else is done only to the copy that is the guest, and only where libvirt would allow it.
 void use_virsh(const std::string& uuid, Domain& domain) {
-  if (domain.is_untraceable) return;
   try_to_start(uuid, domain);
   Qemu& qemu = *domain.qemu;
   Machine& machine = *qemu.machine;
@@ -222,8 +212,7 @@ void audit_safe(const std::string& rack, Time asked) {
     // Only a host that has been confirmed off may be passed over.
     const bool is_unheard = qemu.machine->boots > 0 &&
                             (!is_calm(*qemu.machine) || healed_at[qemu.machine->name] >= asked);
-    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked || is_unheard ||
-                domains().at(qemu.uuid).is_untraceable,
+    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked || is_unheard,
             "promise 4: {} is called safe, but {} has {}", rack, qemu.machine->name, qemu.uuid);
   }
 }
@@ -304,9 +293,6 @@ void run_domain_workload(uint64_t seed) {
   world().run_for(1100ms);
   world().run_until([] { return faults_in_force == 0; }, 1h);
   await_calm();
-  for (const auto& [uuid, domain] : domains()) {
-    if (domain.is_untraceable) note("a domain was migrated on from a winner that was then lost");
-  }
 }
 
 }  // namespace gangway::sim

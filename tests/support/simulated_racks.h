@@ -31,8 +31,9 @@ class SimulatedRacks {
   struct Libvirt {
     std::map<std::string, proto::Inventory::Domain> domains;  // by UUID
     std::vector<proto::Inventory::Fence> fences;
-    bool is_mute = false;  // it gives no list
-    size_t lists = 0;      // that it has given
+    std::string has_just_lost;  // a UUID, whenever it is asked
+    bool is_mute = false;       // it gives no list
+    size_t lists = 0;           // that it has given
   };
   Task<> add_libvirt(std::string host);
   Libvirt& libvirt(const std::string& host) { return hosts_.at(host).libvirt.value(); }

@@ -17,6 +17,7 @@ constexpr Duration kListInterval = 2s;
 constexpr Duration kReadInterval = 1min;
 constexpr Duration kReadPatience = 1s;      // one slow domain must not hold up the whole answer
 constexpr Duration kWhileArriving = 500ms;  // the end of an incoming job has no event
+constexpr Duration kDepartureMemory = 30s;  // longer than any question takes to get here
 constexpr Duration kSilence = 1s;
 constexpr Duration kBetweenLooks = 20ms;  // events come in bursts
 
@@ -72,6 +73,7 @@ Task<> Inventory::run(std::function<void(uint64_t)> publish) {
 
 void Inventory::note_changed(const std::string& uuid) {
   check_on_loop();
+  if (!uuid.empty()) seen_at_[uuid] = now();  // it may come and go between two lists
   for (auto& [its_uuid, entry] : entries_) {
     if (uuid.empty() || uuid == its_uuid) entry.next_reading = Time::min();
   }
@@ -113,6 +115,8 @@ Task<> Inventory::list() {
       found[each.uuid] = {each, host.stamp_of(names_of(each))};
   });
   silent_since_ = Time::max();
+  for (const auto& [uuid, entry] : entries_) seen_at_[uuid] = now();
+  std::erase_if(seen_at_, [](const auto& seen) { return now() > seen.second + kDepartureMemory; });
   std::erase_if(entries_, [&](const auto& entry) { return !found.contains(entry.first); });
   for (const auto& [uuid, each] : found) {
     Entry& entry = entries_[uuid];
@@ -224,6 +228,9 @@ proto::Inventory Inventory::current() const {
     fence.set_runs(entries_.contains(uuid) && entries_.at(uuid).listed.motion == Motion::kRuns);
   }
   inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
+  for (const auto& [uuid, at] : seen_at_) {
+    if (!entries_.contains(uuid)) (*inventory.mutable_left_ms_ago())[uuid] = (now() - at) / 1ms;
+  }
   return inventory;
 }
 

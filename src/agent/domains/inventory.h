@@ -64,6 +64,7 @@ class Inventory {
   std::set<std::string> reading_;
   CondVar changed_;  // those two, or the next
   bool is_look_wanted_ = false;
+  std::map<std::string, Time> seen_at_;  // by UUID: the last sign of each domain, for a while
   Semaphore listing_;
   Semaphore describing_{2};  // a domain whose storage hangs must leave some calls for the moves
   Time silent_since_ = Time::max();

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "control/controllers/domain_search.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/rules/upgrade.h"
@@ -94,24 +95,23 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (!guest.definition().has_libvirt() || !cluster.racks.unreachable(guest.owner())) continue;
     const proto::MoveRecord& move = guest.uncommitted().move();
-    if (cluster.fencing.is_known_off(guest.owner())) {
-      Names silent = cluster.inventory.silent_hosts();
-      silent.erase(move.source());
-      if (silent.empty()) continue;  // it is about to be returned
-      const std::string text = fmt::format(
-          "it went down with {} in its move; unless you had migrated it on to a silent host "
-          "({:.200}), "
-          "run `gangway vm settle {} --on {}`",
-          guest.owner(), fmt::to_string(fmt::join(silent, ", ")), name, move.source());
-      troubles.push_back({guest.definition(), guest.owner(), move.gang(), text});
-      troubles.back().is_down = true;
-      continue;
-    }
-    troubles.push_back(
-        {guest.definition(), guest.owner(), move.gang(),
-         fmt::format("{0} has it, and fell silent in its move; if {0} has lost power, run `gangway "
-                     "host confirm-off {0}`, which returns it to {1}",
-                     guest.owner(), move.source())});
+    const Names others = hosts_that_may_have(cluster, guest);
+    Trouble trouble{guest.definition(), guest.owner(), move.gang()};
+    trouble.is_down = cluster.fencing.is_known_off(guest.owner());
+    if (trouble.is_down && others.empty()) continue;  // it is about to be returned
+    const std::string advice = fmt::format(
+        "unless you had migrated it on to another host ({:.200}), run `gangway vm settle {} --on "
+        "{}`",
+        fmt::to_string(fmt::join(others, ", ")), name, move.source());
+    trouble.text =
+        trouble.is_down
+            ? fmt::format("it went down with {} in its move; {}", guest.owner(), advice)
+            : fmt::format(
+                  "{0} has it, and fell silent in its move; if {0} has lost power, run `gangway "
+                  "host confirm-off {0}`, {1}",
+                  guest.owner(),
+                  others.empty() ? "which returns it to " + move.source() : "and then, " + advice);
+    troubles.push_back(std::move(trouble));
   }
   for (const std::string& host : records.unsettled_hosts()) {
     if (!cluster.racks.unreachable(host) || records.rack_of(host).empty()) continue;

@@ -68,30 +68,6 @@ bool UncommittedMoves::must_skip_check(const std::string& name, const proto::Gue
           is_long_unreachable(move.source()) || has_check_stalled(name, move.source()));
 }
 
-// Others may have migrated the domain on before its destination went off. This does not wait, but
-// asks again if that is due.
-bool UncommittedMoves::have_others_answered(const MoveRecord& move) {
-  Search& search = searches_[move.id()];
-  Names unheard;
-  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
-    if (stored.record.has_libvirt() && host != move.source() &&
-        !cluster_.fencing.is_known_off(host) &&
-        !cluster_.inventory.has_answered(host, search.began)) {
-      unheard.insert(host);
-    }
-  }
-  if (!unheard.empty() && now() >= search.next_question) {
-    search.next_question = now() + kAskInterval;
-    for (const std::string& host : unheard) {
-      cluster_.term.start("looking for " + move.guest(),
-                          [this, host] { return cluster_.inventory.look_at(host); });
-    }
-  }
-  unheard.merge(cluster_.inventory.silent_hosts());  // an error is an answer too
-  unheard.erase(move.source());
-  return unheard.empty();
-}
-
 // A destination that has rebooted says for itself what became of the domain.
 void UncommittedMoves::reconcile_domain(const std::string& name, const proto::GuestRecord& guest) {
   // The right store may have a verdict.
@@ -111,7 +87,7 @@ void UncommittedMoves::reconcile_domain(const std::string& name, const proto::Gu
       return queue_.write(name,
                           ledger::abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms()));
     }
-    if (!have_others_answered(move)) return;
+    if (!searches_[move.id()].is_nowhere(cluster_, guest)) return;
     const std::string text = fmt::format(
         "it went down with {0} in its move, and is shut off on {1}; start it there with `virsh "
         "start`. If it was transient, first run `gangway vm settle {2} --on {1}`. Check its disks, "

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/controllers/domain_search.h"
 #include "control/controllers/work_queue.h"
 
 namespace gangway::control {
@@ -16,7 +17,6 @@ class UncommittedMoves {
  private:
   std::optional<Duration> reconcile(const std::string& name);
   void reconcile_domain(const std::string& name, const proto::GuestRecord& guest);
-  bool have_others_answered(const proto::MoveRecord& move);
   bool must_skip_check(const std::string& name, const proto::GuestRecord& guest);
   bool is_long_unreachable(const std::string& host) const;
   bool has_check_stalled(const std::string& guest, const std::string& source);
@@ -28,12 +28,8 @@ class UncommittedMoves {
   };
 
   ClusterView& cluster_;
-  std::map<std::string, Source> sources_;  // of the checks that have taken long
-  struct Search {
-    Time began = now();
-    Time next_question;
-  };
-  std::map<uint64_t, Search> searches_;  // by move, for domains whose destinations are off
+  std::map<std::string, Source> sources_;      // of the checks that have taken long
+  std::map<uint64_t, DomainSearch> searches_;  // by move, for domains whose destinations are off
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
 };
 

@@ -53,6 +53,8 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
     fence.set_uuid(excerpt(fence.uuid()));
     listing.fences.push_back(std::move(fence));
   }
+  for (const auto& [uuid, ms_ago] : inventory.left_ms_ago())
+    listing.left_at[uuid] = now() - ms_ago * 1ms;
   if (!answer.unsettled().empty()) listing.tidying_up = excerpt(answer.unsettled(0));
   return {std::move(listing), std::move(guests)};
 }

@@ -54,6 +54,43 @@ TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
   });
 }
 
+TEST_F(DomainsTest, ADomainIsNotReturnedWhileAHostThatIsOffMayHaveIt) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    co_await go_away(kThird);
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await confirm_off(kThird);
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    EXPECT_THAT(vm().last_error(), HasSubstr("(" + kThird + "), run `gangway vm settle web"));
+    co_await racks_->reboot(kThird);
+    co_await finish(started);
+    EXPECT_EQ(events("returned"), 0);
+    EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
+  });
+}
+
+// Each host that is asked for its list has just lost the domain to another.
+TEST_F(DomainsTest, ADomainThatIsInNoListWhileOthersMigrateItIsNotReturned) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    SimulatedRacks::Libvirt& third = racks_->libvirt(kThird);
+    third.has_just_lost = SimulatedRacks::uuid(1);
+    racks_->set_away(kDestination, true);
+    const size_t lists = third.lists;
+    co_await confirm_off(kDestination);
+    co_await eventually([&] { return third.lists >= lists + 2 || events("returned") > 0; });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await finish(started);
+    EXPECT_EQ(events("returned"), 0);
+    EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
+  });
+}
+
 TEST_F(DomainsTest, AListFromBeforeTheHandoverShowsNobodyWhoHasTakenTheDomainOn) {
   test([&]() -> Task<> {
     racks_->hold_moves = racks_->hold_syncs = true;

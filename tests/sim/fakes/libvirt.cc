@@ -95,10 +95,8 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     require(!qemu_.arriving, "{} is resumed before its migration has ended", domain().name);
     require(!qemu_.is_outdated, "{} goes back to a copy that is older than its disk",
             domain().name);
-    // An untraceable domain may have two guests, and this is a copy of either.
     const auto is_original = [&](const Qemu& other) {
-      return (&other == domain().qemu || (domain().is_untraceable && &other != &qemu_)) &&
-             other.memory == qemu_.memory;
+      return &other == domain().qemu && other.memory == qemu_.memory;
     };
     require(std::ranges::any_of(qemus(), is_original), "promise 1: {} arrives with other memory",
             domain().name);
@@ -338,12 +336,11 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid) {
 void run_domain(Qemu& qemu) {
   const Domain& domain = domains().at(qemu.uuid);
   for (const Qemu& other : qemus()) {
-    require(domain.is_untraceable || !other.running || other.uuid != qemu.uuid || &other == &qemu,
+    require(!other.running || other.uuid != qemu.uuid || &other == &qemu,
             "promise 2: {} runs on {} and starts on {}", domain.name, other.machine->name,
             qemu.machine->name);
   }
-  for (Qemu& other : qemus())
-    other.is_outdated |= other.uuid == qemu.uuid && other.hold && !domain.is_untraceable;
+  for (Qemu& other : qemus()) other.is_outdated |= other.uuid == qemu.uuid && other.hold;
   qemu.is_outdated = false;
   qemu.running = true;
 }

@@ -26,9 +26,6 @@ struct Domain {
   bool may_be_off = false;  // a fault has ended a copy that was the guest, or could have been
   // Its destination lost power before the commit, so the source's older definition may come back.
   bool may_lose_edit = false;
-  // Others migrated it on before the commit, to a host that may be confirmed off as well. Nobody is
-  // then left who knows that, so the source may keep a definition too.
-  bool is_untraceable = false;
   bool is_returned = false;  // to a source, shut off, and has not been started since
   std::set<const Machine*>
       owed_autostart;  // they have booted with its definition since it last ran

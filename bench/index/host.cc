@@ -140,7 +140,7 @@ class Host {
     figures_.batches.note(now() - asked);
     figures_.claims += fingerprints.size();
     for (size_t i = 0; i < pages.size(); ++i) {
-      const std::string_view holder = claimed.answers[i].holder;
+      const std::string_view holder = claimed[i];
       board_.referee.note(pages[i], holder.empty() ? number_ : number_in(holder), holder.empty());
       board_.vaults.add(number_, fingerprints[i]);
     }
@@ -160,16 +160,20 @@ class Host {
     adopt_view(hosts - 1);
     const auto claimed = co_await claim(fingerprints);
     figures_.refill = now() - lost;
-    for (const dedup::Answer& answer : claimed.answers) {
-      if (answer.holder != rack_.hosts[other].fingerprint &&
-          answer.holder != rack_.hosts[mirror].fingerprint) {
+    for (const std::string& holder : claimed) {
+      if (holder != rack_.hosts[other].fingerprint && holder != rack_.hosts[mirror].fingerprint) {
         throw Error(Error::kFailed, "the refilled index has lost a page of host {}", other);
       }
     }
   }
 
-  Task<dedup::Claimed> claim(std::span<const page::Fingerprint> fingerprints) {
-    co_return co_await client_.claim(fingerprints, nullptr, [] { return false; });
+  Task<std::vector<std::string>> claim(std::span<const page::Fingerprint> fingerprints) {
+    std::vector<std::string> holders(fingerprints.size());
+    const auto note = [&](std::span<const dedup::Answer> answers, uint64_t) {
+      for (const dedup::Answer& answer : answers) holders[answer.index] = answer.holder;
+    };
+    co_await client_.claim(fingerprints, nullptr, [] { return false; }, note);
+    co_return holders;
   }
 
   const Rack& rack_;

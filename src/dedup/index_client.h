@@ -6,6 +6,7 @@
 namespace gangway::dedup {
 
 struct Answer {
+  uint32_t index = 0;       // of the fingerprint
   std::string_view holder;  // empty: the page is this host's to pull
   uint16_t generation = 0;
 };
@@ -17,36 +18,33 @@ struct HolderMiss {
   std::vector<uint16_t> generations;
 };
 
-struct Claimed {
-  std::span<const Answer> answers;    // one for each fingerprint
-  uint64_t view = 0;                  // the current one, until the caller next waits
-  std::shared_ptr<const void> owner;  // of the answers
-};
-
 // Claims one gang's pages at the servers of their shards, and retries when a server is lost. Loop
 // only.
 //
 // One offer has only a few fingerprints for each server, and a message costs as much as a hundred
 // fingerprints. So claims that have to wait for earlier ones go together, in one round. An urgent
-// claim goes alone and at once, since a round takes as long as the slowest server of the rack.
+// claim goes alone and at once. A server that is late holds up only its own part of a round.
 class IndexClient {
  public:
   IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
 
-  // Every answer is from the current view. The caller must record which pages it is to pull before
-  // its next co_await, so that a new server learns of them when it rebuilds a shard. Throws when
+  // Is given answers from the current view. It must record at once which pages this host is to
+  // pull, so that a new server learns of them when it rebuilds a shard. It must not throw.
+  using OnAnswers = std::function<void(std::span<const Answer> answers, uint64_t view)>;
+
+  // Returns once each fingerprint has had its answer. Those usually come all together. Throws when
   // `abandoned` returns true.
-  Task<Claimed> claim(std::span<const page::Fingerprint> fingerprints, const HolderMiss* miss,
-                      const std::function<bool()>& abandoned,
-                      Priority priority = Priority::kNormal);
+  Task<> claim(std::span<const page::Fingerprint> fingerprints, const HolderMiss* miss,
+               const std::function<bool()>& abandoned, const OnAnswers& on_answers,
+               Priority priority = Priority::kNormal);
 
  private:
   struct Round;
   struct Part;
 
-  Task<> run(Round& round, Priority priority);
-  Task<> send(Round& round);
-  Task<> ask(std::string server, const Part& part, Round& round);
+  Task<> run(std::shared_ptr<Round> round, Priority priority);
+  void split(Round& round);
+  Task<> ask(Part& part, Round& round);
 
   RackPeers& peers_;
   const std::string gang_;

@@ -9,6 +9,9 @@ namespace gangway::dedup {
 // The live hosts of this rack, this one included, as its leader last listed them. Loop only.
 class RackPeers {
  public:
+  // A claim is usually answered in about a millisecond, and on a busy host in tens.
+  static constexpr Duration kLateAfter = 100ms;
+
   // `changed` is notified whenever `view` has been replaced.
   RackPeers(net::Network& network, const proto::RackView& view, CondVar& changed)
       : network_(network), view_(view), changed_(changed) {}
@@ -19,6 +22,9 @@ class RackPeers {
   std::vector<std::string> names() const;
   bool is_live(const std::string& name) const;
   bool is_slow(const std::string& name) const;
+  // Whether it owes this host a reply, and has sent none for kLateAfter.
+  bool is_late(const std::string& name) const;
+  bool is_any_late() const;
 
   // An index in names(), which must not be empty.
   size_t server_of(size_t shard);
@@ -32,12 +38,21 @@ class RackPeers {
   template <typename Reply>
   Task<net::WithPayload<Reply>> call(std::string name, const google::protobuf::MessageLite& request,
                                      bool in_bulk = false) {
+    const auto debt = note_call(name);
     const net::ConnectionPtr connection = co_await connect(std::move(name));
     co_return co_await (in_bulk ? connection->bulk_lane() : *connection)
         .call_with<Reply>(request, {});
   }
 
  private:
+  struct Debt {
+    size_t calls = 0;
+    Time since;  // the first of them, or the latest reply
+
+    bool is_late() const { return now() >= since + kLateAfter; }
+  };
+
+  std::shared_ptr<void> note_call(const std::string& name);  // held until the call has ended
   Task<net::ConnectionPtr> connect(std::string name);
 
   net::Network& network_;
@@ -45,6 +60,7 @@ class RackPeers {
   CondVar& changed_;
   uint64_t assigned_for_ = 0;
   std::vector<uint16_t> servers_;
+  std::map<std::string, Debt> debts_;
 };
 
 }  // namespace gangway::dedup

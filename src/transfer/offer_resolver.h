@@ -24,6 +24,7 @@ class OfferResolver {
 
   OfferResolver(Destination& destination, const OfferRequest& offer);
   Task<Result> run();
+  bool is_held_up() const;  // it waits for a neighbour that is late or slow, and for no pull
 
  private:
   // An unproven page has only the fingerprint of one in this rack. It stays as it is, so the
@@ -34,9 +35,13 @@ class OfferResolver {
   Task<> copy_local(IndexList which);
   Task<IndexList> copy_any_local(IndexList which);
   Task<> claim(IndexList which, std::optional<dedup::HolderMiss> miss, vault::Origin origin);
+  void follow_answers(const IndexList& claimed, std::span<const dedup::Answer> answers,
+                      uint64_t view, vault::Origin origin, TaskGroup& tasks);
   Task<> pull(IndexList which, vault::Origin origin);
   Task<> pull_frame(IndexList which, vault::Origin origin);
   Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);
+  Task<std::optional<net::WithPayload<proto::Fetched>>> call_neighbour(
+      std::string host, proto::Fetch request, SlowHosts slow_hosts = SlowHosts::kAsk);
   Task<> fetch_from_holder(IndexList which, dedup::HolderMiss holder);
   Task<> fetch_from_anyone(IndexList which, const std::string& except, SlowHosts slow_hosts);
   Task<bool> fetch_frame(std::string host, IndexList which);
@@ -55,6 +60,9 @@ class OfferResolver {
   dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;
   std::vector<vault::Location> stored_at_;  // in the own log, when the pass began
+  size_t claims_ = 0;                       // under way
+  size_t pulls_ = 0;
+  std::multiset<std::string> awaited_;  // the hosts of the fetches under way
   Result result_;
 };
 

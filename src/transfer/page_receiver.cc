@@ -22,7 +22,7 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   const auto named = read_runs(offer.pages(), open_pages_.size(), kMaxPagesInOffer);
   const auto zeros = read_runs(offer.zero_pages(), open_pages_.size(), kMaxZerosInOffer);
   const auto is_open = [&](PageNumber page) -> bool { return open_pages_[page]; };
-  if (open_offers_ >= kMaxOpenOffers || std::ranges::any_of(named, is_open) ||
+  if (open_offers_ >= kMaxOpenOffers + most_held_offers_ || std::ranges::any_of(named, is_open) ||
       std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
   }
@@ -64,6 +64,24 @@ std::optional<std::vector<page::Fingerprint>> PageReceiver::fingerprints_of(
   return fingerprints;
 }
 
+// Offers that wait for a late neighbour would fill the source's window, and so hold up all pages.
+Task<> PageReceiver::watch_offers(std::weak_ptr<bool> is_watching) {
+  constexpr Duration kLookEvery = dedup::RackPeers::kLateAfter / 2;
+  constexpr Duration kLookWhileHeld = 5ms;  // the source's window lasts at least 20 ms
+  do {
+    co_await sleep(held_offers_ > 0 ? kLookWhileHeld : kLookEvery);
+    if (is_watching.expired()) co_return;
+    const size_t held = std::min<size_t>(
+        std::ranges::count_if(resolvers_, &OfferResolver::is_held_up), kMaxHeldOffers);
+    if (std::exchange(held_offers_, held) == held || destination_.puller) continue;
+    most_held_offers_ = std::max(most_held_offers_, held);
+    proto::OffersHeld message;
+    message.set_offers(held);
+    destination_.source->tell(message);
+  } while (!resolvers_.empty());
+  *is_watching_ = false;
+}
+
 void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
   static constexpr std::array<uint8_t, kPageSize> kZeros{};
   const std::array<page::Hashes, 1> hashes{};
@@ -93,7 +111,12 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .ticket = offer.ticket(),
                              .proofs = {offer.proofs().begin(), offer.proofs().end()}};
   OfferResolver resolver(destination_, request);
-  const OfferResolver::Result result = co_await resolver.run();
+  resolvers_.insert(&resolver);
+  if (!std::exchange(*is_watching_, true)) spawn("watching offers", watch_offers(is_watching_));
+  OfferResolver::Result result;
+  const auto error = co_await try_await(resolver.run(), result);
+  resolvers_.erase(&resolver);
+  if (error) throw Error(*error);
 
   proto::Accepted accepted;
   accepted.set_changed(write_bitmap(result.changed));

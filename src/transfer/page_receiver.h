@@ -5,6 +5,8 @@
 
 namespace gangway::transfer {
 
+class OfferResolver;
+
 // The destination's side of one transfer. It puts each page that is offered into the sink, and into
 // an image in the vault. It has no route of its own: move::DestinationMove passes it the offers.
 // Loop only.
@@ -33,10 +35,15 @@ class PageReceiver {
   void write_zeros(std::span<const PageNumber> pages);
   Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages,
                                 std::vector<page::Fingerprint> fingerprints);
+  Task<> watch_offers(std::weak_ptr<bool> is_watching);
 
   Destination destination_;
   page::PageSet open_pages_;
   size_t open_offers_ = 0;
+  std::set<const OfferResolver*> resolvers_;
+  size_t held_offers_ = 0;  // as the source was last told
+  size_t most_held_offers_ = 0;
+  const std::shared_ptr<bool> is_watching_ = std::make_shared<bool>();
   bool broken_ = false;
 };
 

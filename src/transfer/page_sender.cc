@@ -37,6 +37,13 @@ void PageSender::route(net::Router& router) {
             Error(Error::kConflict, "the destination has ended the move"));
         co_return proto::Done();
       });
+  router.on<proto::OffersHeld>(net::Allow::kHosts,
+                               [](auto& held, net::Call& call) -> Task<proto::Done> {
+                                 const auto sender = move_of<PageSender>(call);
+                                 sender->held_ = std::min<size_t>(held.offers(), kMaxHeldOffers);
+                                 sender->changed_.notify();
+                                 co_return proto::Done();
+                               });
   router.on<proto::PullAck>(net::Allow::kHosts,
                             [](auto& ack, net::Call& call) -> Task<proto::Done> {
                               move_of<PageSender>(call)->note(ack);
@@ -56,7 +63,7 @@ Task<size_t> PageSender::send(Filter chosen) {
   const page::PageSet pages = due();
   for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
     co_await changed_.until(
-        [&] { return window_.has_room(running_, priority_ == Priority::kUrgent) || failure_; });
+        [&] { return window_.has_room(in_window(), priority_ == Priority::kUrgent) || failure_; });
     window_.set_cap(member_.view().cap_bits_per_second());
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;
@@ -152,7 +159,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     context_->fingerprints.on_accepted(named.size(), open->pages_pulled);
     window_.on_accepted({.pages = named.size(),
                          .wire_bytes = open->bytes + offer.ByteSizeLong(),
-                         .open_offers = running_,
+                         .open_offers = in_window(),
                          .queue_delay = connection_->queue_delay(),
                          .pull_time = open->pull_time,
                          .congested = accepted.congested()});

@@ -73,6 +73,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   void take_back(Open& open, const IndexList& lacking_bases);
   Task<> withdraw_bases(std::span<const PageNumber> pages);
   page::PageSet due() const;
+  size_t in_window() const { return running_ - std::min(held_, running_); }
   size_t count_in_flight() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
@@ -96,6 +97,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
+  size_t held_ = 0;  // see proto::OffersHeld
   SendWindow window_;
   const std::shared_ptr<SenderContext> context_;
   SimilaritySender similarity_;

@@ -12,6 +12,7 @@ using Runs = google::protobuf::RepeatedField<uint32_t>;
 constexpr size_t kMaxPagesInOffer = 1024;
 constexpr size_t kMaxZerosInOffer = 4096;
 constexpr size_t kMaxOpenOffers = 64;
+constexpr size_t kMaxHeldOffers = 256;  // beside those: 1 GiB of pages. See proto::OffersHeld
 constexpr size_t kCheckBytes = 12;
 
 // This host's end of the move whose connection a call came on. Throws Error::kDenied.

@@ -1,5 +1,7 @@
 #include "dedup/index_client.h"
 
+#include <numeric>
+
 #include "proto/dedup.pb.h"
 #include "support/loopback.h"
 
@@ -28,7 +30,8 @@ TEST(IndexClient, SendsAnUrgentClaimPastRoundsThatAreWaiting) {
   RackPeers peers(host, view, changed);
   IndexClient client(peers, "d-1");
   const auto claim = [&](page::Fingerprint fingerprint, Priority priority) -> Task<> {
-    co_await client.claim({&fingerprint, 1}, nullptr, [] { return false; }, priority);
+    co_await client.claim(
+        {&fingerprint, 1}, nullptr, [] { return false; }, [](auto, auto) {}, priority);
   };
 
   TaskGroup bulk;
@@ -38,6 +41,52 @@ TEST(IndexClient, SendsAnUrgentClaimPastRoundsThatAreWaiting) {
   released = true;
   release.notify();
   result_of(bulk.join());
+}
+
+TEST(IndexClient, ALateServerHoldsUpOnlyItsOwnFingerprints) {
+  Loopback loopback;
+  bool released = false;
+  CondVar release;
+  proto::RackView view;
+  view.set_id(1);
+  net::Network* own = nullptr;
+  for (const std::string name : {"late", "prompt"}) {
+    own = &loopback.join({name, net::Identity::Role::kHost, "r1"});
+    own->router().on<proto::Claim>(
+        net::Allow::kOwnRack, [&, name](auto& claim, net::Call&) -> Task<proto::Answers> {
+          co_await release.until([&] { return released || name == "prompt"; });
+          proto::Answers reply;
+          reply.mutable_answers()->Resize(claim.fingerprints_size(), 0);
+          co_return reply;
+        });
+    proto::RackView::Host& host = *view.add_hosts();
+    host.set_name(name);
+    host.set_address(own->address());
+  }
+  CondVar changed;
+  RackPeers peers(*own, view, changed);
+  IndexClient client(peers, "d-1");
+  std::vector<page::Fingerprint> fingerprints(kShards);
+  std::iota(fingerprints.begin(), fingerprints.end(), kShards);
+  const size_t prompt = std::ranges::count_if(
+      fingerprints, [&](auto each) { return peers.server_of(shard_of(each)) == 1; });
+
+  constexpr size_t kClaims = 10;  // more than may be in flight
+  size_t answered = 0;
+  TaskGroup claims;
+  for (size_t i = 1; i <= kClaims; ++i) {
+    claims.start([&]() -> Task<> {
+      co_await client.claim(
+          fingerprints, nullptr, [] { return false; },
+          [&](auto answers, auto) { answered += answers.size(); });
+    });
+    run_until([&] { return answered == i * prompt; });
+  }
+  EXPECT_TRUE(peers.is_late("late"));
+  released = true;
+  release.notify();
+  result_of(claims.join());
+  EXPECT_EQ(answered, kClaims * kShards);
 }
 
 TEST(RackPeers, NameNoServerOnceALeaderHasEmptiedTheViewUnderItsOldId) {

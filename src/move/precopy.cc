@@ -49,7 +49,11 @@ Task<> Precopy::begin(std::string guest) {
       transfer::write_bitmap(co_await compute().run([&] { return guest_.zero_chunks(); })));
   begin.set_offer(co_await blocking().run([&] { return departure.begin(); }));
   set_urgency(AskGrant::CATCHING_UP);
+  awaits_destination_ = true;
+  tell_progress(guest_.pages(), /*bulk_done=*/false);
   const auto begun = co_await parts_.destination.call<proto::MoveBegun>(begin);
+  awaits_destination_ = false;
+  tell_progress(guest_.pages(), /*bulk_done=*/false);
   co_await blocking().run([&] { departure.accept(begun.answer()); });
   set_urgency(AskGrant::BULK);
   spdlog::debug("began: {}", label_);
@@ -219,6 +223,7 @@ void Precopy::tell_progress(size_t pages_left, bool bulk_done) const {
   progress.set_id(move_);
   progress.set_share_left(1.0F * pages_left / guest_.pages());
   progress.set_bulk_done(bulk_done);
+  progress.set_awaits_destination(awaits_destination_);
   progress.set_uplink_wait_seconds(to_seconds(parts_.pacer.waited()));
   parts_.host.member.tell_progress(progress);
 }

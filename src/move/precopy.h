@@ -32,7 +32,8 @@ class Precopy {
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
-  Task<> approach_pause();    // from its return on, the guest's pause counts
+  Task<> approach_pause();  // from its return on, the guest's pause counts
+  bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void after_cancellation();  // of the switchover; converge() may follow again
   void end_read_turn() { turn_.reset(); }
 
@@ -61,6 +62,7 @@ class Precopy {
   PrecopyPolicy policy_;
   Preparer preparer_;
   Time round_ended_at_ = now();
+  bool awaits_destination_ = false;
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   std::optional<Time> waits_for_turns_since_;

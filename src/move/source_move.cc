@@ -328,6 +328,7 @@ bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
   if (redirect->order.domain_digest() != order_.domain_digest()) return false;
   redirect_ = std::move(redirect);
   cancel("it could not go on to " + redirect_->order.destination());  // unless the ledger agrees
+  if (precopy_ && precopy_->awaits_destination()) connection_->abandon_calls("it was redirected");
   return true;
 }
 

@@ -151,6 +151,7 @@ void Admission::note_progress(const proto::MoveProgress& progress, std::string_v
   if (progress.is_winding_down()) return known.set_is_winding_down(true);
   known.set_share_left(progress.share_left() >= 0 ? std::min(progress.share_left(), 1.0F) : 0);
   known.set_uplink_wait_seconds(std::max(0.0F, progress.uplink_wait_seconds()));
+  known.set_awaits_destination(progress.awaits_destination());
   known.set_bulk_done(known.bulk_done() || progress.bulk_done());
 }
 

@@ -55,10 +55,14 @@ bool Closer::has_all_stats() const {
   });
 }
 
+// A destination that hangs has only an empty QEMU to tidy up, which no drained host waits for.
 bool Closer::are_ends_settled() const {
-  const auto is_live = [&](const std::string& host) { return cluster_.racks.live(host); };
   return std::ranges::all_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
-    return std::ranges::none_of(cluster_.ledger.moves.find(name)->domain().unsettled(), is_live);
+    const proto::Verdict& verdict = cluster_.ledger.moves.find(name)->domain();
+    return std::ranges::none_of(verdict.unsettled(), [&](const std::string& host) {
+      return cluster_.racks.live(host) &&
+             (host == verdict.keeper() || !state_.failing.has_hung(host));
+    });
   });
 }
 

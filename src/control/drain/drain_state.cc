@@ -35,8 +35,13 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
     }
   }
   for (const auto& name : changes.moves) {
-    if (const auto* move = cluster.ledger.moves.find(name)) note_move(*move);
+    const auto* move = cluster.ledger.moves.find(name);
+    if (move == nullptr) continue;
+    note_move(*move);
+    if (move->gang() == id() && cluster.racks.live(move->source()))
+      failing.note_decided(*move, now());
   }
+  for (const auto& host : changes.hosts) failing.excuse(host);
   losses.step(changes);
   knew_guests_ = cluster.is_polled();
   followed_.needs_plan |= !changes.hosts.empty() || changes.places || changes.drains;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include "control/drain/failing_hosts.h"
 #include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
 #include "control/drain/losses.h"
@@ -65,6 +66,7 @@ class DrainState {
   uint64_t guest_changes = 0;  // grows whenever the record of one of its guests changes
   Time last_decision;
   StallClock stall{began};
+  FailingHosts failing;
   Survey survey{cluster};
   Losses losses{*this};
   Forecast forecast;

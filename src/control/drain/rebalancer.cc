@@ -6,12 +6,14 @@ namespace {
 constexpr Duration kMeasureInterval = 250ms;  // as often as leaders report
 // A host that has been left without moves for this long gets another chance.
 constexpr Duration kSpeedLasts = 15s;
+constexpr size_t kMostHungHostsLeft = 2;  // by one guest
 
 }  // namespace
 
 void Rebalancer::step() {
   if (state_.record.has_trial()) return;  // its destination is given
   if (now() >= measured_ + kMeasureInterval) measure();
+  time_beginnings();
   for (const auto& [rack, counters] : state_.uplinks_at_start) {
     placement::Arrivals arrivals{.hosts = describe_hosts(rack)};
     if (placement::is_uneven(arrivals.hosts)) rebalance(rack, std::move(arrivals));
@@ -62,6 +64,23 @@ void Rebalancer::measure() {
   }
 }
 
+void Rebalancer::time_beginnings() {
+  auto earlier = std::exchange(waiting_since_, {});
+  for (const LeavingGuest* entry : state_.moving) {
+    const auto* reported =
+        cluster_.racks.progress(cluster_.records.rack_of(entry->source), entry->move);
+    if (reported == nullptr) continue;
+    const auto [since, is_new] = earlier.try_emplace(entry->move, now());
+    if (reported->awaits_destination()) {
+      waiting_since_.insert(*since);
+      state_.failing.note_waiting(entry->destination, now() - since->second,
+                                  entry->definition.memory_bytes(), now());
+    } else if (!is_new) {
+      state_.failing.note_begun(now() - since->second);
+    }
+  }
+}
+
 // A host that has not shown its limit is taken to be as fast as the best.
 double Rebalancer::speed_of(const std::string& host) const {
   const placement::SpeedMeter& meter = value_at(hosts_, host).meter;
@@ -73,7 +92,8 @@ std::vector<placement::Arrivals::Host> Rebalancer::describe_hosts(const std::str
   std::vector<placement::Arrivals::Host> hosts;
   for (const std::string& name : cluster_.records.hosts_in(rack)) {
     const bool is_recent = now() < value_at(hosts_, name).observed + kSpeedLasts;
-    hosts.push_back({is_recent ? speed_of(name) : 0, cluster_.racks.is_slow(name)});
+    hosts.push_back(
+        {is_recent ? speed_of(name) : 0, cluster_.racks.is_slow(name) || is_failing(name)});
   }
   return hosts;
 }
@@ -115,6 +135,16 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
   });
 }
 
+// A move that is late again may be waiting for the host that it left, or be late anywhere. So only
+// a host that its rack has found slow is always left. A failing host keeps the moves that it has
+// begun, since they are the best test of it.
+bool Rebalancer::may_leave(const LeavingGuest& entry) const {
+  if (cluster_.racks.is_slow(entry.destination)) return true;
+  if (!is_failing(entry.destination)) return entry.left_hosts.empty();
+  return entry.stage != Stage::kMoving ||
+         (waiting_since_.contains(entry.move) && entry.left_hosts.size() < kMostHungHostsLeft);
+}
+
 bool Rebalancer::may_go(const LeavingGuest& entry, const std::string& host,
                         uint64_t planned_memory) const {
   if (!cluster_.takes_guests(host) || !cluster_.fits(entry.definition, host) ||
@@ -122,9 +152,7 @@ bool Rebalancer::may_go(const LeavingGuest& entry, const std::string& host,
       entry.left_hosts.contains(host) || entry.retry.hosts_to_avoid().contains(host)) {
     return false;
   }
-  // A move that is late again may be waiting for the host that it left. So it leaves only a host
-  // that its rack has found slow.
-  if (!entry.left_hosts.empty() && !cluster_.racks.is_slow(entry.destination)) return false;
+  if (!may_leave(entry)) return false;
   const std::string& group = entry.definition.group();
   return !cluster_.is_exclusive(group) ||
          std::ranges::none_of(state_.guests, [&](const auto& other) {

@@ -27,6 +27,22 @@ TEST_F(SlowHostsTest, ASlowHostGetsOnlyTheGuestsThatFitNowhereElse) {
   });
 }
 
+TEST_F(SlowHostsTest, AHostThatFailsMovesLosesItsOtherGuests) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r4", 2, 20 * kGuest);
+    co_await racks_->add_rack("r5", 2, 40 * kGuest);
+    co_await racks_->add_guests("r4", 20, kGuest);
+    co_await eventually([&] { return racks_->cap("r5") > 0; });
+    racks_->objection = [](const proto::MoveOrder& order) {
+      return order.destination() == "r5-h02" ? std::optional(proto::MoveRecord::FAULT)
+                                             : std::nullopt;
+    };
+    const api::Drain done = co_await drain("r4", "r5");
+    EXPECT_EQ(guests_on("r5-h01"), 40);
+    EXPECT_LT(done.moves().aborted(), 20);  // as many were planned for it
+  });
+}
+
 TEST_F(SlowHostsTest, ASlowSourcesOrdersDoNotCrowdOutTheOthers) {
   test([&]() -> Task<> {
     co_await racks_->add_rack("r4", 2, 20 * kGuest);

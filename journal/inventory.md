@@ -38,7 +38,8 @@ A new term has no lists. A host without one takes no guest, and a drain waits fo
 "Safe" never goes by the cached list: each answer asks the hosts again.
 
 A silent host keeps its last list, since its domains probably still run, and still count for their groups. A reboot or `confirm-off` drops it.
-A host that was confirmed off may boot with its daemon down, and start domains. The power probe used to show that. Now the coordinator tries its address before it counts the host as safe.
+A host that was confirmed off may boot with its daemon down, and start domains. The power probe used to show that. The coordinator then tried its address before it counted the host as safe.
+That was not enough: see [a host that boots unheard](bugs/host-boots-unheard.md).
 
 ## A lying host
 

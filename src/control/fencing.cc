@@ -74,17 +74,21 @@ Task<bool> Fencing::answers(std::string host) {
   co_return has(reply.answered(), host);
 }
 
-Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string actor) {
+Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string actor,
+                            bool is_lasting) {
   co_await term_.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     const auto* record = ledger_.hosts.find(host);
-    if (record == nullptr || record->boot_id() != boot_id || is_known_off(host)) return {};
+    if (record == nullptr || record->boot_id() != boot_id) return {};
+    if (is_lasting ? stays_off(host) : is_known_off(host)) return {};
     proto::PowerRecord known = power_of(host);
     known.set_boot_id(boot_id);
     known.set_evidence(fmt::format("{} confirmed that {} is off", actor, host));
     known.set_by_administrator(true);
+    known.set_stays_off(is_lasting);
     known.clear_lapsed();
     ledger_.power.put(transaction, host, ledger_.power.revision(host), known);
-    return Event{actor, "confirm-off", host, "", "has no power"};
+    return Event{actor, "confirm-off", host, "",
+                 is_lasting ? "has no power, and stays off" : "has no power"};
   });
 }
 

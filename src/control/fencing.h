@@ -23,15 +23,21 @@ class Fencing {
   // What others than the host know of that boot; empty if nothing.
   const proto::PowerRecord& power_of(const std::string& host, const std::string& boot_id) const;
 
-  // Whether the host has been confirmed off, and its daemon has not been heard from since.
+  // Whether the host has been confirmed off, and its daemon has not been heard from since. It may
+  // have booted again out of reach, and run other domains than those of its unsettled moves.
   bool is_known_off(const std::string& host) const;
-  // The same, unless its address answers. libvirt starts domains on a host whose daemon is down.
+  // Whether an administrator has also said that nobody will switch it on.
+  bool stays_off(const std::string& host) const {
+    return is_known_off(host) && power_of(host).stays_off();
+  }
+  // As is_known_off(), unless its address answers.
   Task<bool> is_off_now(std::string host);
   Task<bool> knock(std::string host);  // whether its address answers
   // If the host has only just been seen to boot, this waits a few seconds for it to join its rack.
   Task<> await_return(std::string host);
-  // Does nothing if that boot is already known to have ended.
-  Task<> confirm_off(std::string host, std::string boot_id, std::string actor);
+  // Does nothing if all of that is known already. `is_lasting` is for stays_off().
+  Task<> confirm_off(std::string host, std::string boot_id, std::string actor,
+                     bool is_lasting = false);
   // For each host that is not live when a store is accepted: see proto::FromBackup.
   Task<> note_backup(std::string host, uint64_t later_hosts);
 

@@ -66,9 +66,11 @@ std::string what_is_untrue(const Fact& fact, const api::VmList& list, const Name
   const auto domain = domains().find(fact.key);
   bool has_reason =
       domain != domains().end() && unlisted.contains(domain->second.qemu->machine->name);
+  bool is_listed = false;
   for (const api::Vm& vm : list.vms()) {
     has_reason |= vm.state() == "unreadable";  // which domain that is, nobody can tell
     if ((vm.uuid().empty() ? vm.name() : vm.uuid()) != fact.key) continue;
+    is_listed = true;
     const bool runs = fact.runs_on.contains(vm.host());
     if (vm.state() == "running" && !runs && !silent.contains(vm.host()))
       return fmt::format("is listed as running on {}, which is live", vm.host());
@@ -76,6 +78,8 @@ std::string what_is_untrue(const Fact& fact, const api::VmList& list, const Name
       return fmt::format("runs, but is listed as {}", vm.state());
     has_reason |= vm.state() != "suspended" && !(vm.last_error().empty() && vm.note().empty());
   }
+  if (!is_listed && !has_reason && !fact.runs_on.empty())
+    return "runs, but is not listed, and its host is not called silent";
   return fact.is_due && fact.runs_on.empty() && !has_reason ? "is down with no reason shown" : "";
 }
 

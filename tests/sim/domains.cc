@@ -21,16 +21,10 @@ constexpr Duration kMaxRecovery = 180s;
 
 bool busy = false;  // faults strike, and the administrator works
 int faults_in_force = 0;
-auto& healed_at = *new std::map<std::string, Time>;  // by machine: its last partition
 Time last_start;  // of a domain, by the administrator or by autostart
 
 Machine& any_host() {
   return world().machines[kControlHosts + world().below(world().machines.size() - kControlHosts)];
-}
-
-bool is_calm(const Machine& machine) {
-  return machine.daemon != nullptr && machine.side == 0 && libvirtd(machine).outages == 0 &&
-         machine.lost_racks.empty();
 }
 
 void end_daemon(Machine& machine) {
@@ -73,7 +67,6 @@ void inflict(Machine& machine, uint64_t kind) {
   world().after(world().between(10ms, world().one_in(2) ? 1s : 15s), nullptr, [kind, &machine] {
     --faults_in_force;
     if (kind == 3) machine.side = 0;
-    if (kind == 3) healed_at[machine.name] = now();
     if (kind == 4) --libvirtd(machine).outages;
     if (kind == 2) {
       restore_power(machine);
@@ -209,10 +202,7 @@ void await_calm() {
 void audit_safe(const std::string& rack, Time asked) {
   note("a rack was called safe");
   for (const Qemu& qemu : qemus()) {
-    // Only a host that has been confirmed off may be passed over.
-    const bool is_unheard = qemu.machine->boots > 0 &&
-                            (!is_calm(*qemu.machine) || healed_at[qemu.machine->name] >= asked);
-    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked || is_unheard,
+    require(!qemu.alive || qemu.machine->rack != rack || last_start >= asked,
             "promise 4: {} is called safe, but {} has {}", rack, qemu.machine->name, qemu.uuid);
   }
 }

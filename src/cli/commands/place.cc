@@ -12,6 +12,7 @@ struct Options {
   std::vector<std::string> places;
   std::string name;
   std::string cap;
+  bool stays_off = false;
   std::optional<bool> separate_hosts;
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
@@ -46,7 +47,9 @@ void set_rack_cap(Invocation& invocation, const Options& options) {
 
 void confirm_off(Invocation& invocation, const Options& options) {
   check_name("a host", options.name);
-  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off", api::Empty(),
+  api::ConfirmOff request;
+  request.set_stays_off(options.stays_off);
+  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off", request,
                                        {.reply = 75s});
   invocation.show(
       {{"host", options.name}},
@@ -173,6 +176,8 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   add(host, "list", "List the hosts", list_hosts);
   command = add(host, "confirm-off", "Confirm that an unreachable host has no power", confirm_off);
   command->add_option("HOST", options->name, "The host")->required();
+  command->add_flag("--stays-off", options->stays_off,
+                    "Nobody will switch it on, so its rack can be safe without its answer");
   command->footer(
       "Its emulated guests are then started elsewhere, and a domain that was arriving there "
       "returns\n"

@@ -19,6 +19,18 @@ constexpr Duration kRefusalStands = 1s;
 constexpr Duration kHostsWait = 60s;
 constexpr Duration kHostsPollInterval = 100ms;
 
+// A host that fencing has just switched off may be back in a moment. That is worth waiting for,
+// unless the drain cannot succeed anyway.
+bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
+  const ClusterView& cluster = state.cluster;
+  return std::ranges::any_of(evidence.off, [&](const std::string& host) {
+    return !cluster.fencing.stays_off(host) &&
+           (cluster.ledger.power.revision(host) <= state.record.started_after() ||
+            !why_a_domain_is_left(cluster, state.record).empty() ||
+            !progress_of(state, state.record).lost().empty());
+  });
+}
+
 }  // namespace
 
 void Closer::step() {
@@ -86,8 +98,9 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
                                   : "libvirt: " + in_libvirt;
     if (state_.awaited_on_hosts.empty() && why_not_emptied(cluster_.records, state_.record).empty())
       state_.awaited_on_hosts = why_spare_copy_may_live(evidence);
-    if (state_.awaited_on_hosts.empty() || now() >= deadline || !is_empty() ||
-        state_.record.state() != proto::DrainRecord::RUNNING || cluster_.term.over()) {
+    if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
+        !is_empty() || state_.record.state() != proto::DrainRecord::RUNNING ||
+        cluster_.term.over()) {
       state_.awaited_on_hosts.clear();
       co_return evidence;
     }
@@ -118,7 +131,8 @@ Task<> Closer::close() {
                        why_a_domain_is_left(cluster_, record).empty() &&
                        std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
                          return cluster_.ledger.unreadable_record_about(host).empty() &&
-                                (cluster_.inventory.knows(host) || evidence.off.contains(host));
+                                (cluster_.inventory.knows(host) ||
+                                 (evidence.off.contains(host) && cluster_.fencing.stays_off(host)));
                        });
   record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
                     : empty && is_sure ? proto::DrainRecord::DRAINED

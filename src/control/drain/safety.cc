@@ -127,9 +127,16 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
 
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
                                 const SafetyEvidence& evidence) {
-  if (evidence.off.contains(host) || !cluster.records.may_run_domains(host) ||
-      cluster.inventory.has_answered(host, evidence.asked)) {
+  if (!cluster.records.may_run_domains(host) ||
+      cluster.inventory.has_answered(host, evidence.asked))
     return "";
+  // From here, a host that has booted behind a partition looks just like one that is off.
+  if (evidence.off.contains(host)) {
+    if (cluster.fencing.stays_off(host)) return "";
+    return fmt::format(
+        "{0} was confirmed off, but may have booted out of reach and started domains; if it is off "
+        "and nobody will switch it on, run `gangway host confirm-off {0} --stays-off`",
+        host);
   }
   if (cluster.fencing.is_known_off(host) && evidence.answering.contains(host)) {
     return fmt::format(

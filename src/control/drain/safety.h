@@ -27,7 +27,7 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
 std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
                                      const SafetyEvidence& evidence);
 
-// The part of that which is about one host that has given no list, and is not known to be off.
+// The part of that which is about one host that has given no list.
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
                                 const SafetyEvidence& evidence);
 

@@ -17,6 +17,7 @@ class DomainIndex {
   DomainIndex(Records& records, MayRun may_run) : records_(records), may_run_(std::move(may_run)) {}
 
   const ListedGuests& of(const std::string& host) const { return value_at(by_host_, host); }
+  bool has(const std::string& uuid) const { return domains_.contains(uuid); }
   void set(const std::string& host, const std::string& uuid, Records::Listed guest);  // or null
   void replace(const std::string& host, const ListedGuests& guests);
 

@@ -41,12 +41,17 @@ bool Inventory::is_outdated(const std::string& host) const {
 }
 
 Names Inventory::silent_hosts() const {
+  const auto is_unlisted = [&](const std::string& uuid) {
+    return !index_.has(uuid) && records_.moving_as(uuid).empty();
+  };
   Names silent;
   for (const auto& [host, stored] : records_.ledger.hosts.all()) {
-    if (!is_current(host) && !fencing_.is_known_off(host) &&
-        (stored.record.has_libvirt() || racks_.unreachable(host))) {
-      silent.insert(host);
-    }
+    // libvirt starts domains as its host boots, whether or not anybody hears of that boot.
+    const bool is_silent =
+        stored.record.has_libvirt()
+            ? !is_current(host) || std::ranges::any_of(listing(host).undescribed, is_unlisted)
+            : racks_.unreachable(host) && !fencing_.is_known_off(host);
+    if (is_silent) silent.insert(host);
   }
   return silent;
 }

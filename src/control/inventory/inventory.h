@@ -27,7 +27,7 @@ class Inventory {
   Task<> await_loaded();
   // Whether the host has given a list in this term and boot, or needs none.
   bool knows(const std::string& host) const;
-  // The hosts whose domains are unknown, or may have changed unseen.
+  // The hosts that may run a domain which is not listed, or whose domains may have changed unseen.
   Names silent_hosts() const;
 
   const Listing& listing(const std::string& host) const { return value_at(hosts_, host).listing; }

@@ -41,6 +41,8 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
         domain.state() == proto::Inventory::Domain::ACTIVE && is_well_formed(domain.definition());
     listing.domains[libvirt.uuid()] = {excerpt(libvirt.name()), domain.state(), is_described};
     if (is_described) guests[libvirt.uuid()] = running_on(answer.host(), domain.definition());
+    if (!is_described && listing.has_process_of(libvirt.uuid()))
+      listing.undescribed.push_back(libvirt.uuid());
   }
   for (proto::Inventory::Fence fence : inventory.fences()) {
     if (fence.guest().empty()) fence.set_guest(fence.uuid());

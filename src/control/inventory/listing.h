@@ -23,6 +23,7 @@ struct Listing {
   uint64_t digest = 0;                    // 0 if the host has given none
   std::map<std::string, Domain> domains;  // by UUID
   std::map<std::string, Time> left_at;    // by UUID, at the latest: the domains that have just gone
+  std::vector<std::string> undescribed;   // those that have a process, but no description
   std::vector<proto::Inventory::Fence> fences;
   std::string tidying_up;  // after this guest, which has left; or empty
 };

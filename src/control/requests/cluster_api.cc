@@ -159,7 +159,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
     throw Error(Error::kConflict,
                 "{} is not off: its address answers, although its daemon does not", host);
   }
-  co_await cluster.fencing.confirm_off(host, boot_id, actor);
+  co_await cluster.fencing.confirm_off(host, boot_id, actor, request.stays_off());
   co_await cluster.term.until(
       [&] { return records_.load(host).guests == 0 || cluster.racks.live(host); }, kRecoveryWait);
 }

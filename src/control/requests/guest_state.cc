@@ -101,6 +101,10 @@ GuestState state_of(const ClusterView& cluster, const GuestRecord& guest) {
   if (now() < cluster.records.started_at(guest.definition().name()) + kReportsLag)
     return {state_name(state)};
   if (const auto why = standstill_of(racks, guest.definition(), host)) return describe(*why, host);
+  // A host tells of no standstill of a domain that ended between its last list and that failure.
+  if (guest.definition().has_libvirt() && !cluster.inventory.error(host).empty())
+    return {"unknown", fmt::format("{} gives no list of its domains ({})", host,
+                                   cluster.inventory.error(host))};
   if (racks.health(host).standstills.size() < ledger::kMaxStandstills) return {state_name(state)};
   return {"unknown", host + " has more guests that do not run than it can tell of"};
 }
@@ -189,8 +193,10 @@ std::map<std::string, uint32_t> count_states(const ClusterView& cluster) {
   Names doubtful;
   for (const auto& [host, entry] : cluster.ledger.hosts.unreadable()) doubtful.insert(host);
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
-    if (!cluster.racks.live(host) || !cluster.racks.health(host).standstills.empty())
+    if (!cluster.racks.live(host) || !cluster.racks.health(host).standstills.empty() ||
+        !cluster.inventory.error(host).empty()) {
       doubtful.insert(host);
+    }
   }
   for (const std::string& host : doubtful) {
     for (const std::string& name : cluster.records.guests_of(host)) {

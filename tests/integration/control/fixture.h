@@ -115,8 +115,9 @@ class CoordinatorTest : public testing::Test {
     return cluster_api().cordon(request, "ada");
   }
 
-  Task<> confirm_off(const std::string& host) {
+  Task<> confirm_off(const std::string& host, bool stays_off = false) {
     api::ConfirmOff request;
+    request.set_stays_off(stays_off);
     request.set_host(host);
     return cluster_api().confirm_off(request, "ada");
   }

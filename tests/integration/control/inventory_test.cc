@@ -75,18 +75,57 @@ TEST_F(DomainsTest, ANewCoordinatorTakesNoHostForEmptyThatHasGivenNoList) {
   });
 }
 
-TEST_F(DomainsTest, ARackIsSafeOnlyWhileItsHostsAnswerOrAreKnownToBeOff) {
+TEST_F(DomainsTest, ARackIsSafeOnlyWhileItsHostsAnswerOrStayOff) {
   test([&]() -> Task<> {
     const api::Drain done = co_await drain("r3", "r2");
     co_await go_away(kSource);
     EXPECT_THAT((co_await finish(done)).not_safe_because(), HasSubstr("confirm-off " + kSource));
     EXPECT_THAT(cluster().inventory.silent_hosts(), ElementsAre(kSource));
-    co_await confirm_off(kSource);
+    co_await confirm_off(kSource);  // as fencing does, which may switch it on again at once
+    EXPECT_THAT((co_await finish(done)).not_safe_because(), HasSubstr("may have booted"));
+    EXPECT_THAT(cluster().inventory.silent_hosts(), ElementsAre(kSource));
+    EXPECT_EQ((co_await drain("r3", "r2")).result(), proto::DrainRecord::INCOMPLETE);
+    co_await confirm_off(kSource, /*stays_off=*/true);
     EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+    EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
 
     // A host that has registered a new boot is about to join its rack.
     co_await racks_->reboot(kSource);
     EXPECT_TRUE((co_await finish(done)).safe_to_switch_off());
+    co_await go_away(kSource);
+    co_await confirm_off(kSource);
+    EXPECT_FALSE((co_await finish(done)).safe_to_switch_off());
+  });
+}
+
+TEST_F(DomainsTest, AHostIsNamedUntilItHasDescribedAllThatItRuns) {
+  test([&]() -> Task<> {
+    for (const uint64_t number : {1, 2}) {
+      racks_->start_domain(kThird, number == 1 ? "web" : "db", number, kGuest);
+      racks_->libvirt(kThird).domains[SimulatedRacks::uuid(number)].set_state(
+          proto::Inventory::Domain::ARRIVING);
+      co_await look_at(kThird);
+      // web is being migrated there, and is still listed at its source.
+      EXPECT_EQ(cluster().inventory.silent_hosts().contains(kThird), number == 2);
+    }
+    racks_->start_domain(kThird, "db", 2, kGuest);
+    co_await look_at(kThird);
+    EXPECT_EQ(vm("db").host(), kThird);
+    EXPECT_THAT(cluster().inventory.silent_hosts(), IsEmpty());
+  });
+}
+
+TEST_F(DomainsTest, TheLastListOfAFailedLibvirtDoesNotSayWhatRuns) {
+  test([&]() -> Task<> {
+    racks_->complete_answer = [](const proto::AskLibvirt&, proto::LibvirtAnswer& answer) {
+      answer.set_error("libvirtd does not answer");
+    };
+    co_await look_at(kSource);
+    EXPECT_EQ(vm().state(), "unknown");
+    EXPECT_TRUE((co_await cluster_api().status()).guests().contains("unknown"));
+    racks_->complete_answer = nullptr;
+    co_await look_at(kSource);
+    EXPECT_EQ(vm().state(), "running");
   });
 }
 
@@ -192,7 +231,8 @@ TEST_F(DomainsTest, AListThatIsMalformedOrTooLongIsAnObstacle) {
       racks_->start_domain(kSource, fmt::format("d{}", i), 3 + i, kGuest);
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
                 ElementsAre(HasSubstr("over 4096 domains")));
-    EXPECT_EQ(guests_in(kSource), 1);
+    EXPECT_EQ(cluster().records.load(kSource).guests, 1);
+    EXPECT_EQ(vm().state(), "unknown");
   });
 }
 

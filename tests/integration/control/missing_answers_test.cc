@@ -249,9 +249,10 @@ TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToB
         [&] { return coordinator().reconciler()->cluster.racks.unreachable("r3-h01"); });
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
                 testing::ElementsAre(testing::HasSubstr("confirm-off r3-h01")));
-    api::ConfirmOff off;
-    off.set_host("r3-h01");
-    co_await cluster_api().confirm_off(off, "ada");
+    co_await confirm_off("r3-h01");
+    EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
+                testing::ElementsAre(testing::HasSubstr("confirm-off r3-h01 --stays-off")));
+    co_await confirm_off("r3-h01", /*stays_off=*/true);
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(), testing::IsEmpty());
   });
 }

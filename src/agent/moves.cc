@@ -44,7 +44,6 @@ Task<> Moves::arrive(move::DestinationMove& move, Instance instance) {
   instance->note_running();
   guests_.note_running(*instance);
   if (is_domain) {
-    co_await try_await(domains_->give_autostart(instance->definition().libvirt().uuid()));
     bool is_settled = false;
     if (co_await try_await(domains_->settle_files(instance->name()), is_settled))
       reconciler_.reconcile_soon(instance->name());

@@ -64,7 +64,8 @@ class DomainHost {
   // For a domain that is active already. It is neither resumed nor paused.
   virtual std::unique_ptr<Vmm> attach(const proto::GuestDefinition& definition,
                                       const Path& directory) = 0;
-  // Prepare. `offer` is what Departure::begin() gave.
+  // Prepare. `offer` is what Departure::begin() gave. A domain with autostart gets that at once,
+  // parked, on a placeholder that cannot start and is not listed. define_arrival() replaces that.
   virtual std::unique_ptr<Vmm> receive(const proto::GuestDefinition& definition,
                                        const Path& directory, std::string_view offer) = 0;
   virtual std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition,
@@ -76,6 +77,7 @@ class DomainHost {
     Motion motion = Motion::kShutOff;  // also if libvirt does not know the domain
     bool is_defined = false;
     bool autostart = false;
+    bool is_autostart_parked = false;
     // The instance's process lives, and Vmm::is_held(). attach() in `directory` gets it back.
     bool is_held = false;
     // The instance arrived in this boot, and it is certain that the guest has never run in it:
@@ -85,10 +87,13 @@ class DomainHost {
   };
   virtual State state_of(const proto::LibvirtDomain& domain, const Path& directory) = 0;
 
-  // Defines a domain that is kArriving, without autostart, and syncs that. It does nothing for a
-  // transient one. Another host has written `saved`, so it is checked first.
+  // Defines a domain that is kArriving, and syncs that. It does nothing for a transient one.
+  // Another host has written `saved`, so it is checked first.
   virtual void define_arrival(const proto::LibvirtDomain& domain,
                               const proto::SavedDomain& saved) = 0;
+  // Likewise, with a parked autostart, if it is active and has been undefined since.
+  virtual void define_again(const proto::LibvirtDomain& domain,
+                            const proto::SavedDomain& saved) = 0;
   // After Finish: adds the checkpoints of `saved`, and syncs them, the firmware's variables and the
   // TPM's state. The domain may have stopped or gone since.
   virtual void sync_arrival(const proto::LibvirtDomain& domain,
@@ -98,6 +103,8 @@ class DomainHost {
   // For an arrival that has ended and never ran: removes its definition, if it has one, and the
   // files that were made for it. It keeps no copy, and syncs.
   virtual void discard_arrival(const proto::LibvirtDomain& domain, const Path& directory) = 0;
+  // Those that receive() has left: of one domain, or of all if the UUID is empty.
+  virtual void remove_placeholders(const std::string& /*uuid*/) {}
   // For a stopped domain that this host keeps: removes what its moves have left beside its disks.
   // It does not throw.
   virtual void tidy_disks(const proto::LibvirtDomain&) {}
@@ -127,6 +134,10 @@ class DomainHost {
   // Makes libvirt refuse to start, restore or receive any domain whose UUID names a file in
   // moves_dir(). This costs little if the hook is in place.
   virtual void install_hook() = 0;
+  // libvirt shows a parked autostart as on, and lets it be switched off. But a host that boots
+  // without the hook does not act on it. Both are synced. The first asks no libvirtd.
+  virtual void park_autostart(const proto::LibvirtDomain& domain) = 0;
+  virtual void unpark_autostart(const proto::LibvirtDomain& domain) = 0;
 
   // Call it once, before any instance is adopted. It undoes what moves have done to this host, if
   // `run_dir` has lost its notes of that. It does not ask libvirtd, and waits only briefly.

@@ -1,6 +1,7 @@
 """The destination defines a domain before its pause, so it never runs there without a definition."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
 import libvirt
@@ -50,11 +51,11 @@ def top_of(domain, flags=0):
     return ElementTree.fromstring(domain.XMLDesc(flags)).find("devices/disk/source").get("file")
 
 
-def test_a_domain_is_defined_when_it_first_runs_and_gets_its_autostart(lab):
+def test_a_domain_is_defined_when_it_first_runs_and_has_its_autostart(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web", autostart=True)
     drain, host = arrive_without_a_daemon(fleet, "web")
-    assert fleet.copy(host, "web") == Copy("running", True, False)
+    assert fleet.copy(host, "web") == Copy("running", True, True)
     empty_run_dir(lab, host)
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
@@ -127,3 +128,37 @@ def test_autostart_that_is_switched_off_before_the_commit_stays_off(lab):
     assert drain.wait(300) == 0
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {host: Copy("running", True, False)}
+
+
+def test_autostart_that_is_switched_off_while_the_destination_has_no_daemon_stays_off(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    drain, host = arrive_without_a_daemon(fleet, "web")
+    fleet.domain(host, "web").setAutostart(False)
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.wait_until_at_rest("web", Copy("running", True, False)) == host
+
+
+def test_autostart_that_is_switched_off_at_the_destination_in_the_pause_stays_off(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with ThreadPoolExecutor() as pool:
+        with drain_held(lab, "web", "paused") as (drain, _, host):
+            domain = libvirt.open(fleet.uris[host]).lookupByName("web")
+            assert domain.autostart()  # or libvirt would ignore the next call
+            switched = pool.submit(domain.setAutostart, False)
+        switched.result()
+    assert drain.wait(300) == 0
+    assert fleet.wait_until_at_rest("web", Copy("running", True, False)) == host
+
+
+def test_a_domain_that_is_undefined_as_it_arrives_has_a_definition_at_its_commit(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    drain, host = arrive_without_a_daemon(fleet, "web")
+    fleet.domain(host, "web").undefine()
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert fleet.copies("web") == {host: Copy("running", True, True)}
+    wait_for(lambda: any(event["kind"] == "redefined" for event in lab.events("web")))

@@ -5,8 +5,8 @@ import subprocess
 import libvirt
 import pytest
 from domains import Fleet
-from harness import BIN, needs_root, wait_for
-from test_domain_arrivals import SOURCE, boots, start
+from harness import BIN, etcdctl, needs_root, wait_for
+from test_domain_arrivals import SOURCE, boots, drain_held, start
 from test_domain_owners import restart_libvirtd
 from test_domain_unsettled import abort_without_a_daemon, arrive_without_a_daemon
 from test_held_copies import empty_run_dir, kill_daemon_after_finish, resumes_on
@@ -89,6 +89,74 @@ def test_the_hook_is_put_back_and_fences_again(lab):
     domain.destroy()
     with pytest.raises(libvirt.libvirtError, match=FENCED):
         domain.create()
+
+
+def test_a_source_that_boots_without_its_hook_and_its_daemon_starts_no_second_copy(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with drain_held(lab, "web", "resumed") as (drain, _, host):
+        lab.command("strike", "kill", SOURCE)
+    fleet.start(SOURCE, "zebra", autostart=True)  # it shows that libvirt has done its autostarts
+    (lab.layout.host(SOURCE).libvirt / "etc/hooks/qemu.d/gangway-move").unlink()
+    fleet.cut_power(SOURCE, confirm=False)
+    lab.command("strike", "kill", SOURCE)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(SOURCE)
+    wait_for(lambda: fleet.copy(SOURCE, "zebra").state == "running")
+    assert fleet.copy(SOURCE, "web").state == "shut off"
+    lab.command("undo")
+    assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == host
+    assert boots(lab, "web") == 1
+
+
+def test_a_source_that_has_won_and_boots_without_its_hook_gets_its_autostart_back(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    abort_without_a_daemon(fleet, "web")
+    (lab.layout.host(SOURCE).libvirt / "etc/hooks/qemu.d/gangway-move").unlink()
+    fleet.cut_power(SOURCE, confirm=False)
+    lab.command("strike", "kill", SOURCE)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(SOURCE)
+    lab.command("undo")
+    assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == SOURCE
+    link = lab.layout.host(SOURCE).libvirt / "etc/qemu/autostart/web.xml"
+    assert str(link.readlink()) == "/etc/libvirt/qemu/web.xml"
+
+
+@pytest.mark.parametrize("moment", ["paused", "committed"])
+def test_a_lost_host_starts_no_domain_that_was_defined_elsewhere_meanwhile(lab, moment):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with drain_held(lab, "web", moment) as (_, _, destination):
+        lost = SOURCE if moment == "paused" else destination
+        fleet.cut_power(lost, confirm=False)
+    wait_for(lambda: any(event["kind"] == "stranded" for event in lab.events("web")))
+    (third,) = set(fleet.uris) - {SOURCE, destination}
+    fleet.connection(third).defineXML(lab.gangway("vm", "definition", "web").stdout).create()
+    records = "/gangway/moves/" if moment == "paused" else "/gangway/guests/"
+    noted = bytes([6 << 3 | 2, len(third)]) + third.encode()  # Verdict.other_holder
+    wait_for(lambda: noted in etcdctl(lab, "get", "--prefix", records))
+    lab.command("undo")
+    fleet.wait_for_libvirtd(lost)
+    wait_for(lambda: not move_files(lab))
+    wait_for(lambda: any(f"{third} has it too" in event["text"] for event in lab.events("web")))
+    assert fleet.copy(lost, "web") == Copy("shut off", True, False)
+
+
+def test_an_arrival_that_libvirt_refuses_leaves_no_placeholder(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    others = set(fleet.uris) - {SOURCE}
+    hooks = [lab.layout.host(host).libvirt / "etc/hooks/qemu.d/veto" for host in others]
+    for hook in hooks:
+        hook.write_text("#!/bin/sh\necho not today >&2; exit 1\n")
+        hook.chmod(0o755)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: "not today" in fleet.log(SOURCE))
+    lab.gangway("drains", "cancel")
+    drain.wait(300)
+    assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == SOURCE
 
 
 def test_a_host_may_leave_only_once_it_has_settled(lab):

@@ -72,7 +72,7 @@ def test_a_domain_with_uefi_and_a_tpm_is_defined_before_its_pause_and_synced_by_
 
     with drain_held(lab, "win", "stopping") as (drain, _, host):
         on_disk = [file for file in files_of(lab, host, "win") if "etc" in file.parts]
-        assert [file.parent.name for file in on_disk] == ["qemu"]  # and none in autostart/
+        assert sorted(file.parent.name for file in on_disk) == ["autostart", "qemu"]
     assert drain.wait(300) == 0
 
     lab.command("strike", "power-loss", "everything")

@@ -157,8 +157,7 @@ def test_a_destination_that_is_killed_in_prepare_keeps_nothing(lab):
     lab.gangway("drains", "cancel")
     lab.command("undo", "kill")
     drain.wait(120)
-    wait_for(lambda: not move_files(lab))
-    assert fleet.copies("web") == {SOURCE: Copy("running", True, True)}
+    assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == SOURCE
 
 
 def test_an_accepted_backup_neither_starts_nor_undefines_a_domain_that_has_moved(lab):

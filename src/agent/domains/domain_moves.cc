@@ -18,7 +18,10 @@ Task<> DomainMoves::fence(proto::MoveFile file) {
   // A tool that manages /etc/libvirt may have removed the hook.
   co_await parts_.libvirt.run([](DomainHost& host) { host.install_hook(); });
   file.mutable_guest()->mutable_libvirt()->clear_needs();
-  co_await parts_.files.write(std::move(file));
+  co_await parts_.files.write(file);
+  if (file.source() != self_.host || !file.saved().autostart()) co_return;
+  co_await parts_.libvirt.peek(
+      [&](DomainHost& host) { host.park_autostart(file.guest().libvirt()); });
 }
 
 // ---- The source
@@ -75,6 +78,7 @@ Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& 
   const proto::LibvirtDomain& domain = record.definition().libvirt();
   auto claim = co_await claim_unfenced(record.definition().name(), domain.uuid());
   const std::string kept = co_await parts_.libvirt.run([&](DomainHost& host) {
+    host.remove_placeholders(domain.uuid());
     const std::string unmet = host.check_needs({"vacant " + domain.uuid()}).at(0);
     if (!unmet.empty()) throw Error(Error::kConflict, "{} {}", self_.host, unmet);
     bool is_replaced = false;  // as this host's `replace-definitions` allows
@@ -125,11 +129,6 @@ Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
   co_await fence(file);
   co_await parts_.libvirt.run(
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
-}
-
-Task<> DomainMoves::give_autostart(std::string uuid) {
-  Settler settler(parts_, parts_.files.all().at(uuid));
-  co_await settler.give_autostart();
 }
 
 Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted) {
@@ -207,8 +206,8 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
   const bool is_owner = record.owner() == self_.host;
   // A destination may yet be asked to begin.
   if (verdict == Verdict::kUnknown || (verdict == Verdict::kOpen && !is_owner)) co_return;
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
   if (verdict == Verdict::kOpen || verdict == Verdict::kHandedOver) {
-    const proto::LibvirtDomain& domain = record.definition().libvirt();
     const Path directory = parts_.guests.directory_of(
         InstanceId{is_owner ? record.instance() : record.uncommitted().source_instance()});
     const DomainHost::State state = co_await parts_.libvirt.run(
@@ -217,6 +216,11 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
     const bool is_here = state.is_defined || state.motion != DomainHost::Motion::kShutOff;
     if (verdict == Verdict::kOpen ? state.is_held : is_here)
       co_return co_await fence(co_await file_from(record));
+  } else {
+    co_await parts_.libvirt.run([&](DomainHost& host) {
+      // The ledger does not tell a loser the UUID.
+      is_owner ? host.unpark_autostart(domain) : host.remove_placeholders("");
+    });
   }
   proto::ChangeGuest change = ledger::settled_request(guest, move);
   if (verdict == Verdict::kOpen) {

@@ -33,7 +33,6 @@ class DomainMoves {
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
   Task<> fence_destination(const proto::GuestRecord& record);
-  Task<> give_autostart(std::string uuid);  // as Settler's, once the domain has resumed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
 

@@ -158,10 +158,6 @@ Task<std::optional<Inventory::Description>> Inventory::describe(std::string uuid
   if (entries_.contains(uuid)) entries_[uuid].next_reading = now() + kReadInterval;
   auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
   if (found) {
-    // A destination sets its autostart only after the commit.
-    const proto::MoveFile* file = files_.find(uuid);
-    if (file != nullptr && file->instance() == file->move() && file->saved().autostart())
-      found->saved.set_autostart(true);
     found->definition.set_name(ledger::guest_name(found->definition.libvirt()));
     set_digest(*found);
   }

@@ -7,10 +7,7 @@ using ledger::Verdict;
 using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
-
-bool lacks_autostart(const MoveFacts& facts) {
-  return !facts.is_source && facts.is_defined && facts.wants_autostart && !facts.autostart;
-}
+using enum MoveFacts::Autostart;
 
 // The source keeps its copy and its definition until the destination has said one of three things.
 // A domain that may have run stays at the destination, even after a reboot. All that is needed to
@@ -22,7 +19,8 @@ MoveStep after_handover(const MoveFacts& facts) {
   if (facts.process == kHeld) return facts.arrival == kNeverRan ? kEndProcess : kResume;
   const bool is_gone = facts.process == kNone;
   if (is_gone && !facts.has_rebooted && facts.arrival == kNeverRan) return kReportNeverRan;
-  if (lacks_autostart(facts)) return kRestoreAutostart;
+  // One that is gone may have been migrated on with its definition.
+  if (!is_gone && facts.owes_definition && !facts.is_defined) return kDefineAgain;
   return !is_gone || (!facts.has_rebooted && facts.arrival == kRan) ? kReportResumed : kReportDied;
 }
 
@@ -30,8 +28,10 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kArriving && !facts.is_source) return kEndProcess;
   if (facts.process == kHeld) return facts.verdict == Verdict::kWon ? kResume : kEndProcess;
   if (facts.process == kHeldButRuns) return kResume;
-  if (lacks_autostart(facts)) return kRestoreAutostart;
-  const bool missed_autostart = facts.has_rebooted && facts.autostart && facts.process == kNone;
+  const bool missed_autostart =
+      facts.has_rebooted && facts.autostart != kOff && facts.process == kNone;
+  if (missed_autostart && facts.has_other_holder) return kDropAutostart;
+  if (facts.autostart == kParked) return kUnparkAutostart;
   // The domain may have run at its destination, and have other disks by now than this definition.
   const bool is_returned = facts.is_source && facts.verdict == Verdict::kWonShutOff;
   return missed_autostart && !is_returned ? kReleaseAndStart : kRelease;

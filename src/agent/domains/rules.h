@@ -9,11 +9,12 @@ namespace gangway::agent {
 struct MoveFacts {
   // From the move file.
   bool is_source = false;
-  bool has_rebooted = false;     // since the file was written
-  bool wants_autostart = false;  // the domain had it, and may not have been given it here yet
+  bool has_rebooted = false;  // since the file was written
 
   // From the ledger.
   ledger::Verdict verdict = ledger::Verdict::kUnknown;
+  bool owes_definition = false;   // the domain had one, and its arrival has not been reported
+  bool has_other_holder = false;  // somebody defined it on another host while this one was lost
 
   // From libvirt.
   enum class Process {
@@ -27,7 +28,8 @@ struct MoveFacts {
   enum class Arrival { kNeverRan, kMayHaveRun, kRan };
   Arrival arrival = Arrival::kMayHaveRun;  // it counts only at the destination
   bool is_defined = false;
-  bool autostart = false;
+  enum class Autostart { kOff, kParked, kOn };  // see DomainHost::park_autostart()
+  Autostart autostart = Autostart::kOff;
 
   auto operator<=>(const MoveFacts&) const = default;
 };
@@ -36,8 +38,10 @@ enum class MoveStep {
   // These change libvirt.
   kResume,  // ends the hold. A domain that was suspended before stays so
   kEndProcess,
-  kRestoreAutostart,  // at the destination. The source has kept its own
-  kUndefine,          // and keep a copy
+  kUnparkAutostart,
+  kDropAutostart,
+  kDefineAgain,
+  kUndefine,  // and keep a copy
 
   // These change the ledger.
   kAbort,

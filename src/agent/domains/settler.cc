@@ -10,6 +10,7 @@ namespace gangway::agent {
 using guest::DomainHost;
 using ledger::Verdict;
 using enum MoveStep;
+using Autostart = MoveFacts::Autostart;
 using Process = MoveFacts::Process;
 
 Task<bool> Settler::settle() {
@@ -60,28 +61,33 @@ Task<> Settler::gather_facts() {
   if (state.never_ran) facts_.arrival = MoveFacts::Arrival::kNeverRan;
   if (instance_ && instance_->has_run_here()) facts_.arrival = MoveFacts::Arrival::kRan;
   facts_.is_defined = state.is_defined;
-  facts_.autostart = state.autostart;
-  // It is given before the arrival is reported, and may have been switched off since.
-  const bool may_be_unreported =
-      record_->uncommitted().awaits_arrival() || facts_.verdict == Verdict::kWonShutOff;
-  facts_.wants_autostart =
-      file_.saved().autostart() && may_be_unreported && !parts_.autostart_given.contains(move_);
+  facts_.autostart = state.is_autostart_parked ? Autostart::kParked
+                     : state.autostart         ? Autostart::kOn
+                                               : Autostart::kOff;
+  facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
+  facts_.has_other_holder = !record_->other_holder().empty();
 }
 
-Task<> Settler::give_autostart() {
-  if (!file_.saved().autostart()) co_return;
-  // Another host has chosen its size, and libvirt would start it without looking at the room.
-  const uint64_t room = file_.guest().memory_bytes() + parts_.guests.room();
-  const bool fits = co_await parts_.libvirt.run([&](DomainHost& host) {
-    if (host.memory_of_next_boot(domain_.uuid()) > room) return false;
-    host.set_autostart(domain_.uuid(), true);
-    return true;
-  });
-  parts_.autostart_given.insert(move_);
-  if (fits) co_return;
-  parts_.notices.add(name_, "kept",
-                     "it has no autostart now, since its next boot would take more memory than "
-                     "this host has left");
+Task<> Settler::drop_autostart(std::string reason) {
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(domain_.uuid(), false); });
+  parts_.notices.add(name_, "kept", "it has no autostart here now, since " + reason);
+}
+
+// Another host has chosen that size, and libvirt would start it without looking at the room.
+Task<> Settler::check_size_of_next_boot() {
+  if (facts_.is_source || facts_.autostart != Autostart::kParked) co_return;
+  const uint64_t bytes = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
+  if (bytes > file_.guest().memory_bytes() + parts_.guests.room())
+    co_await drop_autostart("its next boot would take more memory than this host has left");
+}
+
+// `virsh undefine` waits for an incoming migration, and takes effect as the guest resumes.
+Task<> Settler::define_again() {
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.define_again(domain_, file_.saved()); });
+  parts_.notices.add(name_, "redefined",
+                     "somebody undefined it here before its move was committed, which needs a "
+                     "definition. If it is to have none, `virsh undefine` it again");
 }
 
 // For a held copy that has ended. destroy() keeps libvirt from taking the guest's disks.
@@ -103,8 +109,15 @@ Task<> Settler::take(MoveStep step) {
       co_return co_await resume();
     case kEndProcess:
       co_return co_await end_process();
-    case kRestoreAutostart:
-      co_return co_await give_autostart();
+    case kUnparkAutostart:
+      if (facts_.verdict == Verdict::kWonShutOff) co_await check_size_of_next_boot();
+      co_return co_await libvirt.run([&](DomainHost& host) { host.unpark_autostart(domain_); });
+    case kDropAutostart:
+      co_return co_await drop_autostart(
+          fmt::format("{} has it too; `virsh undefine` it on the host that is not to keep it",
+                      record_->other_holder()));
+    case kDefineAgain:
+      co_return co_await define_again();
     case kUndefine:
       co_return co_await undefine();
     case kAbort:
@@ -115,6 +128,7 @@ Task<> Settler::take(MoveStep step) {
     case kReportDied:
       if (facts_.process == Process::kFree) instance_->note_running();
       if (!record_->uncommitted().awaits_arrival()) co_return;  // it has been reported
+      co_await check_size_of_next_boot();
       co_await sync_arrival();
       co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
     case kReportNeverRan:
@@ -279,7 +293,6 @@ Task<> Settler::release(bool start) {
                                    file_.destination()));
   }
   co_await parts_.files.remove(domain_.uuid());
-  parts_.autostart_given.erase(move_);
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {
     spdlog::info("starting it, as libvirt would have at boot: guest={}", name_);

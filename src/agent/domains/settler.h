@@ -16,7 +16,6 @@ struct DomainParts {
   MoveHooks hooks;
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
-  std::set<MoveId> autostart_given;  // the unsettled arrivals for which this daemon has done that
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only
@@ -29,9 +28,6 @@ class Settler {
   // Returns false if the move waits for its other end. Throws Error::kCorrupt if it waits for an
   // administrator.
   Task<bool> settle();
-  // One of those steps. A running move takes it as soon as the domain has resumed, and asks no
-  // store first. Until then `virsh autostart --disable` would succeed, and be undone.
-  Task<> give_autostart();
 
  private:
   using Report = proto::ChangeGuest::Report;
@@ -44,6 +40,9 @@ class Settler {
   Task<> end_process();
   Task<> end_spare_copy();
   Task<> undefine();
+  Task<> define_again();
+  Task<> drop_autostart(std::string reason);
+  Task<> check_size_of_next_boot();
   Task<> sync_arrival();
   Task<> report(Report::What what);
   Task<> release(bool start);

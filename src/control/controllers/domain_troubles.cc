@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/controllers/domain_search.h"
+#include "control/controllers/other_holders.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/rules/upgrade.h"
@@ -210,6 +211,10 @@ void DomainTroubles::step() {
   for (const std::string& host : cluster_.records.unsettled_hosts()) {
     for (const proto::MoveRecord* move : cluster_.records.unsettled_on(host))
       cluster_.racks.request_reconcile(host, move->guest());
+  }
+  if (noting_holders_.is_due()) {
+    cluster_.term.start("noting other holders of domains",
+                        noting_holders_.run(0s, [this] { return note_other_holders(cluster_); }));
   }
   const auto earlier = std::exchange(logged_, {});
   const auto log = [&](const Event& event) {

@@ -42,6 +42,7 @@ class DomainTroubles {
  private:
   ClusterView& cluster_;
   Time next_step_;
+  SoleTask noting_holders_;
   std::set<std::pair<std::string, std::string>> logged_;  // guests and texts
 };
 

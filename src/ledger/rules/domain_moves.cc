@@ -26,6 +26,7 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
   record.set_first_instance(move.id());
   record.set_epoch(kDecidedEpoch);
   record.set_decided_move(move.id());
+  record.set_other_holder(verdict.other_holder());
   return record;
 }
 
@@ -155,6 +156,7 @@ MoveRecord awarded(MoveRecord move, const std::string& keeper) {
   proto::Verdict& verdict = *move.mutable_domain();
   verdict.set_keeper(keeper);
   verdict.set_is_shut_off(true);
+  verdict.clear_other_holder();
   verdict.clear_source_is_fenced();
   verdict.clear_unsettled();
   verdict.add_unsettled(move.source());

@@ -1,5 +1,8 @@
 #include "libvirt/host/host.h"
 
+#include <map>
+#include <thread>
+
 #include "libvirt/checks/check_needs.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/left_state.h"
@@ -12,6 +15,7 @@
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
 #include "libvirt/inventory/listing.h"
+#include "libvirt/migration/autostart.h"
 #include "libvirt/migration/domain.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
@@ -29,7 +33,13 @@ class Host final : public guest::DomainHost {
 
   // ---- Looking
 
-  std::vector<Listed> list() override { return ask_host("listing domains", "", libvirt::list); }
+  std::vector<Listed> list() override {
+    std::vector<Listed> listed = ask_host("listing domains", "", libvirt::list);
+    std::erase_if(listed, [](const Listed& each) {
+      return each.motion == Motion::kShutOff && is_placeholder(each.name);
+    });
+    return listed;
+  }
 
   void watch(std::function<void(std::string)> changed) override {
     events_.emplace(settings_.libvirt_uri, std::move(changed));
@@ -58,6 +68,7 @@ class Host final : public guest::DomainHost {
   }
   std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
                                       const Path& directory, std::string_view offer) override {
+    const auto use = use_placeholder(definition.libvirt().uuid());
     return Domain::receive(settings_, definition, directory, offer);
   }
   std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition& definition,
@@ -72,6 +83,7 @@ class Host final : public guest::DomainHost {
         with_domain("asking for a domain's state", domain.uuid(), [](const DomainHandle& found) {
           return State{motion_of(found), is_defined(found), has_autostart(found)};
         });
+    state.is_autostart_parked = state.is_defined && is_autostart_parked(domain.name());
     state.is_held = Domain::is_held(domain, directory);
     state.never_ran = ArrivalNote(notes_of(directory)).never_ran();
     return state;
@@ -87,8 +99,22 @@ class Host final : public guest::DomainHost {
           const std::string xml = checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
           if (!awaits_finish(domain.name()))
             throw Error(Error::kNotFound, "its new instance has ended");
+          if (saved.autostart() != is_autostart_parked(domain.name()))
+            throw Error(Error::kConflict, "its autostart was changed during its move");
           libvirt::define(to, xml);
         });
+  }
+
+  void define_again(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+    const auto work = [=](const DomainHandle& found) {
+      if (is_defined(found) || motion_of(found) == Motion::kShutOff) return;
+      virConnectPtr to = virDomainGetConnect(found.get());
+      // It may have got a snapshot since it was saved, so it is defined as it runs.
+      libvirt::define(to, xml_of(found, VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE));
+      libvirt::set_autostart(found, saved.autostart());
+      libvirt::park_autostart(domain.name());
+    };
+    with_domain("defining a domain again", domain.uuid(), work);
   }
 
   void sync_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
@@ -112,6 +138,16 @@ class Host final : public guest::DomainHost {
     Incoming::remove_files(settings_.libvirt_uri, domain.uuid(), notes_of(directory));
   }
 
+  void remove_placeholders(const std::string& only) override {
+    for (const std::string& uuid : find_placeholders()) {
+      if (!only.empty() && uuid != only) continue;
+      const auto use = use_placeholder(uuid);
+      if (use.use_count() > 1) continue;
+      connection_.call("removing a placeholder", uuid,
+                       [=](virConnectPtr to) { remove_placeholder(to, uuid); });
+    }
+  }
+
   void tidy_disks(const proto::LibvirtDomain& domain) override {
     remove_left_links(settings_.libvirt_uri, domain);
   }
@@ -125,6 +161,7 @@ class Host final : public guest::DomainHost {
           const std::string xml =
               is_own ? unpack_xml(saved) : checked_xml(to, unpack_xml(saved), uuid, allowed);
           const std::string name = pugi::xpath_query("domain/name").evaluate_string(parse_xml(xml));
+          remove_placeholder(to, uuid);
           if (find_domain(to, uuid) || DomainHandle(virDomainLookupByName(to, name.c_str())))
             throw Error(Error::kConflict, "this host has a domain of that name or UUID");
           if (!is_own) set_left_state_aside(to, uuid, name, allowed);
@@ -195,6 +232,25 @@ class Host final : public guest::DomainHost {
     is_hook_new_ = false;
   }
 
+  void park_autostart(const proto::LibvirtDomain& domain) override {
+    libvirt::park_autostart(domain.name());
+  }
+
+  // A libvirtd that has started without the hook takes it for off, until it has read it again.
+  void unpark_autostart(const proto::LibvirtDomain& domain) override {
+    const auto is_unseen = [&] {
+      return is_autostart_parked(domain.name()) &&
+             !with_domain("asking for a domain's autostart", domain.uuid(), has_autostart);
+    };
+    if (is_unseen()) {
+      install_hook();
+      reload_libvirtd();
+      for (const Time deadline = now() + kReloadTimeout; is_unseen() && now() < deadline;)
+        std::this_thread::sleep_for(20ms);
+    }
+    libvirt::unpark_autostart(domain.name());
+  }
+
   void undo_forgotten(const Path& run_dir) override {
     tidy_forgotten(settings_.libvirt_uri, run_dir, Forgotten::kAll);
   }
@@ -222,9 +278,18 @@ class Host final : public guest::DomainHost {
 
  private:
   static constexpr Duration kStartTimeout = 2min;
+  static constexpr Duration kReloadTimeout = 10s;
 
   Allowed allowed_for(const proto::SavedDomain& saved) const {
     return {settings_.allow, Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
+  }
+
+  std::shared_ptr<void> use_placeholder(const std::string& uuid) {
+    const std::lock_guard lock(using_placeholders_);
+    std::erase_if(placeholders_in_use_, [](const auto& each) { return each.second.expired(); });
+    std::shared_ptr<void> use = placeholders_in_use_[uuid].lock();
+    if (!use) placeholders_in_use_[uuid] = use = std::make_shared<char>();
+    return use;
   }
 
   // The first call after a restart of libvirtd finds the connection broken, so this asks twice.
@@ -250,7 +315,9 @@ class Host final : public guest::DomainHost {
   const guest::Settings settings_;
   Connection& connection_;
   std::optional<DomainEvents> events_;
-  std::mutex installing_;     // for the hook, and the next
+  std::mutex using_placeholders_;                                   // for the next
+  std::map<std::string, std::weak_ptr<void>> placeholders_in_use_;  // by UUID
+  std::mutex installing_;                                           // for the hook, and the next
   bool is_hook_new_ = false;  // so libvirtd may not know of it
 };
 

@@ -7,18 +7,22 @@
 #include <csignal>
 
 #include "libvirt/connection/status.h"
+#include "libvirt/migration/autostart.h"
 
 namespace gangway::libvirt {
 namespace {
 
 constexpr char kHook[] = "/etc/libvirt/hooks/qemu.d/gangway-move";
+// A link to it, so that libvirtd also runs it before it reads its domains.
+constexpr char kDaemonHook[] = "/etc/libvirt/hooks/daemon.d/gangway-move";
 constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
 constexpr char kScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled.
+[ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$2 $3" = "prepare begin" ] || exit 0
 uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
-[ -f "{}/$uuid" ] || exit 0
+[ -f "{0}/$uuid" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1
 )";
@@ -36,14 +40,18 @@ void reload_libvirtd() {
 }
 
 bool write_start_hook() {
-  const std::string script = fmt::format(kScript, kMoveFiles);
-  if (::access(kHook, X_OK) == 0 && read_file(kHook) == script) return false;
+  namespace fs = std::filesystem;
+  const std::string script =
+      fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot);
+  if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return false;
   spdlog::info("writing libvirt's hook {}", kHook);
-  const Path directory = Path(kHook).parent_path();
-  std::filesystem::create_directories(directory);
+  const Path directory = Path(kHook).parent_path(), of_daemon = Path(kDaemonHook).parent_path();
+  fs::create_directories(directory);
   replace_file(kHook, script, 0755);
-  sync_directory(directory.parent_path());
-  sync_directory(directory.parent_path().parent_path());
+  fs::create_directory(of_daemon);
+  fs::remove(kDaemonHook);
+  fs::create_symlink(kHook, kDaemonHook);
+  for (const Path& each : {of_daemon, directory / "..", directory / "../.."}) sync_directory(each);
   return true;
 }
 

@@ -87,7 +87,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   if (!live.first_child().attribute("id")) return std::nullopt;  // it has just stopped
   found.definition = read_definition(live.first_child());
   found.saved.set_persistent(is_defined(domain));
-  found.saved.set_autostart(has_autostart(domain));
+  found.saved.set_autostart(found.stamp.autostart && has_autostart(domain));
   // A domain that was undefined as it ran keeps its old definition as its inactive XML.
   const std::string next_text =
       xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |

@@ -10,6 +10,7 @@
 #include "libvirt/checks/left_state.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
+#include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/storage/owners.h"
@@ -77,6 +78,11 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
                   return print_xml(copy.child("domain"));
                 });
   variables::expect(notes, checked, allowed);
+  if (offer.autostart()) {
+    Connection::shared(settings.libvirt_uri)
+        .call("setting its autostart", domain.uuid(),
+              [checked](virConnectPtr to) { define_placeholder(to, checked); });
+  }
   ArrivalNote(notes).write_never_ran();
   replace_unsynced_file(notes / kPreparing, "");
   try {

@@ -6,6 +6,7 @@
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/obstacles.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
@@ -123,6 +124,7 @@ std::string Outgoing::begin() {
   offered_variables_ = offer.variables().content();
   offer.set_xml(xml);
   offer.set_cookie(cookie);
+  offer.set_autostart(is_autostart_parked(name_));
   return offer.SerializeAsString();
 }
 

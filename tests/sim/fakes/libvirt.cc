@@ -207,14 +207,21 @@ class Host : public guest::DomainHost {
     return {.motion = motion_of(active_on(machine_, domain.uuid())),
             .is_defined = definitions().contains(domain.uuid()),
             .autostart = stamp_of(domain).autostart,
+            .is_autostart_parked =
+                stamp_of(domain).autostart && libvirtd(machine_).parked.contains(domain.uuid()),
             .is_held = own != nullptr && own->alive && own->hold,
             .never_ran = own != nullptr && own->never_ran && own->boot == machine_.boots};
   }
   void define_arrival(const proto::LibvirtDomain& domain,
                       const proto::SavedDomain& saved) override {
     require(is_fenced(machine_, domain.uuid()), "{} is defined without a move file", domain.name());
-    if (saved.persistent()) answering(machine_).define(domain.uuid(), {version_in(saved)});
+    if (saved.persistent())
+      answering(machine_).define(domain.uuid(), {version_in(saved), saved.autostart()});
+    park_autostart(domain);
     libvirtd(machine_).unsynced.insert(domain.uuid());
+  }
+  void define_again(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+    if (active_on(machine_, domain.uuid()) != nullptr) define_arrival(domain, saved);
   }
   void sync_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain&) override {
     answering(machine_).unsynced.erase(domain.uuid());
@@ -254,6 +261,12 @@ class Host : public guest::DomainHost {
   void label(const std::string&, const proto::LabelDomain&) override {}
   Path moves_dir() const override { return moves_dir_of(machine_); }
   void install_hook() override {}
+  void park_autostart(const proto::LibvirtDomain& domain) override {
+    libvirtd(machine_).parked.insert(domain.uuid());
+  }
+  void unpark_autostart(const proto::LibvirtDomain& domain) override {
+    answering(machine_).parked.erase(domain.uuid());
+  }
 
  private:
   static int version_in(const proto::SavedDomain& saved) {

@@ -52,6 +52,7 @@ struct Libvirtd {
   std::map<std::string, uint64_t> stamps;                 // how often each has been defined
   std::set<std::string> unsynced;            // arrivals whose firmware variables and TPM are
   std::map<std::string, Time> listed_until;  // it may be slow to see that a process has ended
+  std::set<std::string> parked;              // autostarts
   int outages = 0;
   std::function<void(std::string uuid)> announce;
 

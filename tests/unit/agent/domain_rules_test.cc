@@ -13,14 +13,15 @@ using ledger::Verdict;
 using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
+using enum MoveFacts::Autostart;
 
 std::string text_of(const MoveFacts& in) {
   return fmt::format(
-      "source {}, rebooted {}, wants autostart {}, verdict {}, process {}, arrival {}, defined {}, "
-      "autostart {}: step {}",
-      in.is_source, in.has_rebooted, in.wants_autostart, static_cast<int>(in.verdict),
-      static_cast<int>(in.process), static_cast<int>(in.arrival), in.is_defined, in.autostart,
-      static_cast<int>(next_step(in)));
+      "source {}, rebooted {}, verdict {}, owes a definition {}, other holder {}, process {}, "
+      "arrival {}, defined {}, autostart {}: step {}",
+      in.is_source, in.has_rebooted, static_cast<int>(in.verdict), in.owes_definition,
+      in.has_other_holder, static_cast<int>(in.process), static_cast<int>(in.arrival),
+      in.is_defined, static_cast<int>(in.autostart), static_cast<int>(next_step(in)));
 }
 
 std::vector<MoveFacts> all_inputs() {
@@ -31,7 +32,10 @@ std::vector<MoveFacts> all_inputs() {
       for (const auto arrival : {kNeverRan, kMayHaveRun, kRan}) {
         for (int bits = 0; bits < 32; ++bits) {
           const auto bit = [&](int number) { return (bits >> number & 1) != 0; };
-          all.push_back({bit(0), bit(1), bit(2), verdict, process, arrival, bit(3), bit(4)});
+          for (const auto autostart : {kOff, kParked, kOn}) {
+            all.push_back(
+                {bit(0), bit(1), verdict, bit(2), bit(3), process, arrival, bit(4), autostart});
+          }
         }
       }
     }
@@ -56,7 +60,8 @@ bool has_won(const MoveFacts& in) {
 
 bool is_to_start(const MoveFacts& in) {
   const bool has_newest = in.verdict == Verdict::kWon || (has_won(in) && !in.is_source);
-  return has_newest && in.has_rebooted && in.autostart && in.process == kNone;
+  return has_newest && in.has_rebooted && in.autostart != kOff && in.process == kNone &&
+         !in.has_other_holder;
 }
 
 // All that may be true after the step. Nothing if the step waits, or removes the move file.
@@ -74,8 +79,15 @@ std::vector<MoveFacts> after_step(const MoveFacts& in) {
       may().process = kNone;
       if (in.process == kArriving) may().process = kHeld;  // Finish was quicker
       break;
-    case kRestoreAutostart:
-      may().autostart = true;
+    case kUnparkAutostart:
+      may().autostart = kOn;
+      may().autostart = kOff;
+      break;
+    case kDropAutostart:
+      may().autostart = kOff;
+      break;
+    case kDefineAgain:
+      may().is_defined = true;
       break;
     case kUndefine:
       may().is_defined = false;
@@ -109,9 +121,9 @@ TEST(NextStep, ResumesOnlyAHeldCopyOfTheOwner) {
 
 TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
   expect_only_if({kReleaseAndStart}, is_to_start);
-  expect_only_if({kRestoreAutostart}, [](const MoveFacts& in) {
-    return (has_won(in) || in.verdict == Verdict::kHandedOver) && !in.is_source &&
-           in.wants_autostart;
+  expect_only_if({kUnparkAutostart}, has_won);
+  expect_only_if({kDropAutostart}, [](const MoveFacts& in) {
+    return in.has_other_holder && in.has_rebooted && in.process == kNone;
   });
 }
 
@@ -141,9 +153,12 @@ TEST(NextStep, LetsTheSourceHaveItBackOnlyOnceItsCopyHereIsGone) {
                  [](const MoveFacts& in) { return in.arrival == kNeverRan && !in.has_rebooted; });
 }
 
-TEST(NextStep, ReportsAnArrivalOnlyIfItHasRunAndHasItsAutostart) {
+TEST(NextStep, ReportsAnArrivalOnlyIfItHasRunAndHasItsDefinition) {
   expect_only_if({kReportResumed, kReportDied}, [](const MoveFacts& in) {
-    return in.autostart || !in.wants_autostart || !in.is_defined;
+    return in.is_defined || !in.owes_definition || in.process == kNone;
+  });
+  expect_only_if({kDefineAgain}, [](const MoveFacts& in) {
+    return !in.is_source && in.verdict == Verdict::kHandedOver && in.process == kFree;
   });
   expect_only_if({kReportResumed}, [](const MoveFacts& in) {
     return !in.is_source && (in.process == kFree || (in.arrival == kRan && !in.has_rebooted));
@@ -164,7 +179,7 @@ void expect_good_end(const MoveFacts& in) {
   if (has_won(in)) {
     EXPECT_TRUE(last == kRelease || last == kReleaseAndStart);
     EXPECT_TRUE(in.process != kHeld && in.process != kHeldButRuns);
-    EXPECT_TRUE(in.is_source || in.autostart || !in.wants_autostart || !in.is_defined);
+    EXPECT_NE(in.autostart, kParked);
     EXPECT_EQ(last == kReleaseAndStart, is_to_start(in));
   } else if (in.verdict == Verdict::kLost && in.process == kNone) {
     EXPECT_TRUE(last == kDiscard || (last == kRelease && !in.is_defined));

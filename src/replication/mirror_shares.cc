@@ -15,10 +15,17 @@ void MirrorShares::add_log(const std::string& gang, const std::string& writer, v
   logs.insert(log);
 }
 
-bool MirrorShares::has_room(const std::string& gang, const std::string& writer, bool is_destination,
+void MirrorShares::allow(const std::string& gang, const std::string& writer, uint64_t transfer,
+                         uint64_t bytes) {
+  Share& share = shares_[gang][writer];
+  uint64_t& known = share.allowances[transfer];
+  if (bytes > known) share.offered += bytes - std::exchange(known, bytes);
+}
+
+bool MirrorShares::has_room(const std::string& gang, const std::string& writer,
                             const std::function<uint64_t()>& free_bytes) {
   Share& share = shares_[gang][writer];
-  if (is_destination || share.bytes <= share.allowed) return true;
+  if (share.bytes <= std::max(share.offered, share.allowed)) return true;
   const uint64_t free = free_bytes();
   if (free <= share.bytes) return free == 0;
   share.allowed = share.bytes + std::min((free - share.bytes) / 2, kMaxBetweenLooks);

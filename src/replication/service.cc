@@ -5,6 +5,7 @@
 #include "base/pool.h"
 #include "ledger/rules/proofs.h"
 #include "rack/pacer.h"
+#include "replication/allowance.h"
 #include "replication/mirror_shares.h"
 #include "replication/read_permit.h"
 
@@ -35,15 +36,24 @@ Task<> require_writer(rack::Member& member, MirrorShares& shares, const auto& re
   shares.add_log(request.gang(), caller, request.log());
 }
 
-Task<> require_room(const Vault& vault, rack::Member& member, MirrorShares& shares,
-                    const std::string& gang, const std::string& writer) {
-  const auto has_room = [&](const proto::GangAccess& access) {
+Task<> note_allowances(rack::Member& member, MirrorShares& shares, const proto::PutFrame& request,
+                       const std::string& writer) {
+  std::string key;
+  const auto find_key = [&](const proto::GangAccess& access) {
     const auto host = std::ranges::find(access.hosts(), writer, &proto::GangAccess::Host::name);
-    return shares.has_room(gang, writer, host != access.hosts().end() && host->is_destination(),
-                           [&] { return vault.free_bytes(); });
+    if (host != access.hosts().end()) key = host->ticket_key();
+    return !key.empty();
   };
-  const auto access = co_await member.permissions().get(gang, has_room);
-  if (has_room(*access)) co_return;
+  find_key(*co_await member.permissions().get(request.gang(), find_key));
+  for (const proto::Allowance& allowance : request.allowances()) {
+    if (is_genuine(allowance, key))
+      shares.allow(request.gang(), writer, allowance.transfer(), allowance.bytes());
+  }
+}
+
+void require_room(const Vault& vault, MirrorShares& shares, const std::string& gang,
+                  const std::string& writer) {
+  if (shares.has_room(gang, writer, [&] { return vault.free_bytes(); })) return;
   throw Error(Error::kNoRoom, "{} has had its share of this vault, whose disk has only {} left",
               writer, format_bytes(vault.free_bytes()));
 }
@@ -115,10 +125,12 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
             extent.end() > vault::kMaxLogBytes) {
           throw Error(Error::kInvalid, "malformed extent");
         }
+        if (!request.allowances().empty())
+          co_await note_allowances(member, *shares, request, call.caller().name);
         add_peer(*log, call.connection);
         co_await log->wait_for_capacity();
         if (!log->was_put(extent)) {
-          co_await require_room(vault, member, *shares, request.gang(), call.caller().name);
+          require_room(vault, *shares, request.gang(), call.caller().name);
           shares->add_frame(request.gang(), call.caller().name, extent);
         }
         if (!co_await log->put_if_vacant(extent, frame)) {

@@ -21,6 +21,7 @@ constexpr uint64_t kMaxBacklogInFlight = kMaxBytesInFlight / 4;
 constexpr uint64_t kMinBytesSent = 128 * kKiB;
 constexpr Duration kMaxSendDelay = 5ms;
 constexpr size_t kMaxFramesInFlight = 256;
+constexpr size_t kMaxAllowancesInCall = 1024;
 constexpr Duration kMirrorRetryDelay = 200ms;
 constexpr Duration kMaxUnsynced = 250ms;
 // A drain that has not got on for 10 s says that it is waiting.
@@ -59,6 +60,13 @@ void Writer::stop() {
 
 uint64_t Writer::offset_of(size_t frame) const {
   return frame == 0 ? 0 : extents_[frame - 1].end();
+}
+
+void Writer::add_allowance(const proto::Allowance& allowance) {
+  constexpr size_t kMaxAllowanceBytes = 64;
+  if (allowance.ByteSizeLong() > kMaxAllowanceBytes)
+    throw Error(Error::kInvalid, "malformed allowance");
+  allowances_.push_back(allowance);
 }
 
 Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
@@ -304,9 +312,13 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
   request.set_gang(log_->gang());
   request.set_log(log_->id());
   request.set_extent(extents_[index].bits);
+  const size_t allowances = std::min(allowances_.size(), mirror.allowances + kMaxAllowancesInCall);
+  request.mutable_allowances()->Add(allowances_.begin() + mirror.allowances,
+                                    allowances_.begin() + allowances);
   try {
     const auto reply =
         co_await connection->bulk_lane().call_with<proto::FramePut>(request, frame.bytes());
+    mirror.allowances = std::max(mirror.allowances, allowances);
     if (reply.body.is_recovering()) mirror_recovers_until_ = now() + kMirrorRecoversFor;
     note_received(mirror, index);
   } catch (const Error& error) {

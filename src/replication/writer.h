@@ -27,6 +27,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   const std::shared_ptr<Log>& log() const { return log_; }
   const std::string& host() const { return member_.name(); }
 
+  void add_allowance(const proto::Allowance& allowance);  // for the mirrors; throws Error::kInvalid
   Extent append(Frame frame, DurabilityCallbacks callbacks = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
   // Urgent pages, which a paused guest may be waiting for, can use a reserve beyond that.
@@ -58,6 +59,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
     size_t joined_at = 0;  // the first frame of the tail; the backlog is all before it
     Cursor backlog;
     Cursor tail;
+    size_t allowances = 0;            // how many it is known to have
     bool refused_for_leader = false;  // see proto::PutFrame
 
     bool is_up() const { return connection && connection->is_open(); }
@@ -95,6 +97,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   MirrorPicker picker_;
   bool stopped_ = false;
 
+  std::vector<proto::Allowance> allowances_;
   std::vector<Extent> extents_;
   std::deque<Frame> latest_;  // the last few, which the mirrors may still need
   Watermark replicated_;

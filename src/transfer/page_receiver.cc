@@ -28,6 +28,7 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   }
   if (!offer.proofs().empty() && std::cmp_not_equal(offer.proofs_size(), named.size()))
     throw Error(Error::kInvalid, "an offer's proofs do not match its pages");
+  if (offer.has_allowance()) destination_.session->writer()->add_allowance(offer.allowance());
   proto::Accepted accepted;
   std::optional<std::vector<page::Fingerprint>> fingerprints = fingerprints_of(offer, named.size());
   accepted.set_needs_all_fingerprints(!fingerprints);

@@ -140,6 +140,8 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
       fingerprints.push_back(fingerprinter(source_->table().digest(page)));
     proto::Offer offer;
     offer.set_id(++last_id_);
+    if (auto allowance = allowances_.for_offer(named.size(), zeros.size()))
+      *offer.mutable_allowance() = std::move(*allowance);
     write_runs(named, *offer.mutable_pages());
     write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
     offer.set_attempt(naming);

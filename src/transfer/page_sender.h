@@ -6,6 +6,7 @@
 
 #include "dedup/core_transfer_log.h"
 #include "rack/member.h"
+#include "replication/allowance.h"
 #include "transfer/page_codec.h"
 #include "transfer/send_window.h"
 #include "transfer/similarity_sender.h"
@@ -84,6 +85,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const std::unique_ptr<PageSource> source_;
   const proto::Gang gang_;
   const std::string ticket_key_;
+  replication::AllowanceMaker allowances_{ticket_key_};
   const rack::Member& member_;
   const net::ConnectionPtr connection_;
   const std::shared_ptr<dedup::CoreTransferLog> record_;

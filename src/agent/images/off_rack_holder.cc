@@ -7,6 +7,7 @@
 #include "page/digest_table.h"
 #include "proto/replica.pb.h"
 #include "rack/pacer.h"
+#include "replication/allowance.h"
 #include "replication/read_permit.h"
 #include "transfer/wire.h"
 
@@ -91,6 +92,9 @@ Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::C
   offer.set_fingerprints(transfer::write_fingerprints(fingerprints, gang.fingerprint_bytes()));
   offer.set_attempt(request.attempt());
   offer.set_ticket(ledger::make_ticket(copy.ticket_key(), fingerprinter.seed(), fingerprints));
+  *offer.mutable_allowance() = replication::make_allowance(
+      copy.ticket_key(), request.frame().log() + request.frame().extent(),
+      replication::log_bytes_for(pages.size()));
   reply.set_check(table.check(pages).bytes.data(), transfer::kCheckBytes);
   reply.mutable_label()->Assign(frame.label.fingerprints.begin(), frame.label.fingerprints.end());
   reply.set_patch_headers(std::string(as_text(frame.patch_headers.span())));

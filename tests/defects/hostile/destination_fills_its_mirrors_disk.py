@@ -2,10 +2,6 @@
 mirror's vault, which must keep some of its disk. With `control`, it puts only ten.
 """
 
-# Open: a host to which a drain has sent a guest can fill its neighbours' disks
-
-# Breaks: I2
-
 import os
 import shutil
 import sys

@@ -2,6 +2,7 @@
 
 #include "fixture.h"
 #include "ledger/rules/proofs.h"
+#include "replication/allowance.h"
 #include "replication/mirror_shares.h"
 
 namespace gangway::replication {
@@ -28,7 +29,7 @@ TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
   run_until([&] { return mirror.vault.size() == 1; });
 }
 
-TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskUnlessTheDrainHasSentItAGuest) {
+TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskBeyondWhatSourcesHaveOffered) {
   constexpr uint64_t kDiskBytes = 16 * kMiB;
   const Host& mirror = hosts_[1];
   if (::mount("tmpfs", mirror.directory.c_str(), "tmpfs", 0, "size=16m") != 0)
@@ -60,6 +61,14 @@ TEST_F(MirrorTest, LetsNoNeighbourFillItsDiskUnlessTheDrainHasSentItAGuest) {
   guest.mutable_definition()->set_memory_bytes(kPageSize);  // it writes much
   guest.mutable_move()->set_gang("gang");
   guest.mutable_move()->set_destination("b3");
+  *put.add_allowances() = make_allowance("a guess", 1, kDiskBytes);
+  const std::string key =
+      result_of(mirror.member.permissions().get_new("gang"))->hosts(2).ticket_key();
+  *put.add_allowances() = make_allowance(key, 2, kDiskBytes / 2);
+  *put.add_allowances() = put.allowances(1);
+  EXPECT_THAT([&] { fill_to(kDiskBytes * 3 / 4); }, Fails(Error::kNoRoom, "its share"));
+
+  *put.add_allowances() = make_allowance(key, 2, kDiskBytes);
   EXPECT_NO_THROW(fill_to(kDiskBytes * 7 / 8));
 }
 

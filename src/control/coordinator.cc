@@ -10,6 +10,7 @@ namespace gangway::control {
 namespace {
 
 constexpr Duration kLookEvery = 2s;
+constexpr Duration kHandshakeWait = 750ms;  // for a coordinator whose heartbeats are missing
 
 Task<size_t> count_silent(net::Network& network, const ledger::Ledger& ledger, Names racks) {
   size_t silent = 0;
@@ -105,6 +106,15 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
                                      co_await catch_up();
                                      co_return proto::Done();
                                    });
+  election.answers = [this](std::string name) -> Task<bool> {
+    const std::string address = value_at(records_.settings.all(), name).record.address();
+    net::ConnectionPtr connection;
+    if (address.empty()) co_return true;
+    if (co_await try_await(network_.dial(name, address, kHandshakeWait), connection))
+      co_return false;
+    connection->close("it has answered");
+    co_return true;
+  };
   // A record that goes may have become unreadable, which the table does not show yet.
   records_.settings.observe([this](auto&, const auto*, const auto* after) {
     if (after != nullptr) adopt_safest_settings();

@@ -89,7 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called at the peer's first message, and then each time that its messages and our replies may
   // have taken a few more megabytes. It may close the connection.
   std::function<void(Connection&)> on_load;
-  // Called when the peer has been silent for half of the timeout.
+  // Called when the peer has left a ping unanswered, well before the timeout.
   std::function<void()> on_peer_quiet;
   // Called now and then while it carries more than its lanes should.
   std::function<void(Connection&)> on_busy;

@@ -127,7 +127,12 @@ void Member::leave() {
 
 // Returns that leader's term once it is lost.
 Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
-  proto::Leader leader = co_await ledger_.elect_leader(proto::ElectLeader());
+  proto::Leader leader;
+  if (co_await has_ignored_notice(lost_term)) {
+    leader = co_await become_leader(lost_term);
+  } else {
+    leader = co_await ledger_.elect_leader(proto::ElectLeader());
+  }
   if (leader.term() == 0) leader = co_await become_leader(0);
   Duration stand_aside = 200ms;
   for (const Time began = now();;) {
@@ -166,7 +171,9 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   connection_ = connection;
   ledger_pacer_.use(connection);
   connection->on_peer_quiet = [this, term = leader.term()] {
-    if (!view_.gangs().empty()) spawn("writing a takeover notice", give_takeover_notice(term));
+    if (view_.gangs().empty()) return;
+    spawn("writing a takeover notice",
+          [this, term]() -> Task<> { co_await give_takeover_notice(term); });
   };
   try {
     co_await connection->call<proto::Done>(join);
@@ -205,16 +212,29 @@ void Member::set_standstills(const std::vector<proto::Standstill>& standstills) 
 }
 
 // A takeover notice replaces nobody. But if the leader does not answer it, and is replaced later,
-// the next leader can start granting that much sooner.
-Task<> Member::give_takeover_notice(int64_t term) {
+// the next leader can start granting that much sooner. Returns the notice that stands, or 0.
+Task<int64_t> Member::give_takeover_notice(int64_t term) {
   proto::ElectLeader request;
   request.set_action(proto::ElectLeader::GIVE_NOTICE);
   request.set_term(term);
   const int64_t standing =
       (co_await ledger_.elect_leader(request, network_.failure_timeout())).takeover_notice();
-  if (standing <= takeover_notice_) co_return;
-  takeover_notice_ = standing;
-  notice_written_at_ = now();
+  if (standing > takeover_notice_) {
+    takeover_notice_ = standing;
+    notice_written_at_ = now();
+  }
+  co_return standing;
+}
+
+// Such a leader is silent to the ledger too, so it is not worth another try.
+Task<bool> Member::has_ignored_notice(int64_t term) {
+  const int64_t notice = takeover_notice_;
+  const Duration age = now() - notice_written_at_;
+  if (term == 0 || notice == 0 || slowness_ != proto::NOT_SLOW ||
+      age < Uplink::kConfirmationLasts / 2 || age > network_.failure_timeout()) {
+    co_return false;
+  }
+  co_return co_await give_takeover_notice(term) == notice;
 }
 
 Task<proto::Leader> Member::become_leader(int64_t term, Predecessor predecessor) {

@@ -52,7 +52,8 @@ class Member {
   Task<> leave_while_unfit();
   Task<int64_t> serve_one_leader(int64_t lost_term);
   Task<> follow(const proto::Leader& leader, bool in_haste);
-  Task<> give_takeover_notice(int64_t term);
+  Task<int64_t> give_takeover_notice(int64_t term);
+  Task<bool> has_ignored_notice(int64_t term);
   Task<> report_health(net::ConnectionPtr leader, proto::Join join);
   proto::HostHealth health() const;
   enum class Predecessor { kMayBeGranting, kHasResigned };

@@ -14,7 +14,6 @@ constexpr Duration kConfirmWhenIdle = 10s;
 
 // What asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
-constexpr uint64_t kDialFee = 4 * kKiB;
 
 }  // namespace
 
@@ -68,9 +67,7 @@ void Uplink::stop() {
   for (auto& waiters : waiters_) {
     for (auto& [id, waiter] : waiters) waiter->granted.notify();
   }
-  for (auto& [rack, leader] : other_leaders_) {
-    if (leader.connection) leader.connection->close("this host no longer leads");
-  }
+  other_leaders_.close();
 }
 
 void Uplink::set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve) {
@@ -234,7 +231,7 @@ std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
 }
 
 Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Outstanding& outstanding) {
-  const net::ConnectionPtr leader = co_await reach_leader_of(request.to_rack());
+  const net::ConnectionPtr leader = co_await other_leaders_.reach(request.to_rack());
   // This leader would pass the ask on to itself for ever.
   if (direction_of(*leader) == kOut) throw Error(Error::kInvalid, "that is no other rack");
   outstanding.other_leader = leader;
@@ -244,29 +241,6 @@ Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Outstand
     leader->close(error.what());
     throw;
   }
-}
-
-Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
-  OtherLeader& leader = other_leaders_[rack];
-  const Semaphore::Permit permit = co_await leader.dialling.acquire();
-  if (!leader.connection || !leader.connection->is_open()) {
-    // The result of one attempt to dial holds for all callers that waited for it.
-    if (now() < leader.next_attempt)
-      throw Error(Error::kUnknown, "{} has no leader just now", rack);
-    const auto dial = [&]() -> Task<> {
-      proto::ElectLeader look;
-      look.set_rack(rack);
-      const proto::LeaderRecord record = (co_await ledger_.elect_leader(look)).record();
-      if (record.host().empty()) throw Error(Error::kUnknown, "{} has no leader yet", rack);
-      leader.connection =
-          co_await network_.dial(record.host(), record.address(), network_.failure_timeout() / 2);
-    };
-    const auto error = co_await try_await(dial());
-    leader.next_attempt = now() + 100ms;
-    for (const Direction either : {kOut, kIn}) charge(either, kDialFee);
-    if (error) throw Error(*error);
-  }
-  co_return leader.connection;
 }
 
 void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker) {
@@ -283,11 +257,11 @@ void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr
 // The receiving rack's leader may have changed too, and knows as little of these bytes.
 void Uplink::tell_next_leader(const std::string& rack, uint64_t extra) {
   if (extra == 0 || rack == network_.identity().rack) return;
-  uint64_t& untold = other_leaders_[rack].untold;
+  uint64_t& untold = untold_[rack];
   if (std::exchange(untold, untold + extra) != 0) return;
   spawn("charging another rack", [self = shared_from_this(), rack, &untold]() -> Task<> {
     net::ConnectionPtr leader;
-    co_await try_await(self->reach_leader_of(rack), leader);
+    co_await try_await(self->other_leaders_.reach(rack), leader);
     proto::ReleaseGrant report;
     report.set_to_rack(rack);
     report.set_extra(std::exchange(untold, 0));

@@ -5,6 +5,7 @@
 #include "ledger/client/client.h"
 #include "rack/budget.h"
 #include "rack/host_shares.h"
+#include "rack/other_leaders.h"
 #include "rack/strangers.h"
 
 namespace gangway::rack {
@@ -67,12 +68,6 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
     uint64_t bytes = 0;
     CondVar granted;
   };
-  struct OtherLeader {
-    net::ConnectionPtr connection;
-    Semaphore dialling;
-    Time next_attempt{};
-    uint64_t untold = 0;  // bytes that it is about to be charged
-  };
 
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
@@ -86,7 +81,6 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   void release_of_call(Direction direction, uint64_t bytes, const net::ConnectionPtr& asker);
   Task<Semaphore::Permit> await_turn(const net::Connection& asker);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
-  Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   void tell_next_leader(const std::string& rack, uint64_t extra);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
@@ -118,7 +112,10 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   HostShares host_shares_;
   Strangers strangers_;
   std::map<std::string, Semaphore> strangers_asking_;  // by rack: each has one ask in the queue
-  std::map<std::string, OtherLeader> other_leaders_;
+  OtherLeaders other_leaders_{network_, ledger_, [this](uint64_t bytes) {
+                                for (const Direction either : {kOut, kIn}) charge(either, bytes);
+                              }};
+  std::map<std::string, uint64_t> untold_;  // by rack: bytes that it is about to be charged
   Duration waited_{};
   std::map<uint64_t, int> asking_;  // by move: it asks once for each of its connections
 };

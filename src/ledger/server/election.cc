@@ -65,18 +65,24 @@ Task<> Election::stand() {
   // alone does not show that: a machine that was replaced may have been switched on again.
   if (coordinator() != nullptr && (coordinator()->name() != self_.name() ||
                                    coordinator()->api_address() != self_.api_address())) {
-    const auto has_beaten = [&] { return elections.revision(kHeartbeatName) != heartbeat; };
-    if (co_await ledger_.cache.changed().until(has_beaten, now() + kTimeout)) co_return;
-    // If the store itself was unreachable, the coordinator gets a whole new timeout.
-    const Time asked = now();
-    co_await ledger_.cache.catch_up();
-    if (has_beaten()) co_return;
-    if (now() - asked > kHeartbeatInterval &&
-        co_await ledger_.cache.changed().until(has_beaten, now() + kTimeout)) {
-      co_return;
-    }
+    if (co_await is_alive(heartbeat)) co_return;
   }
   co_await take_over(term, std::move(transaction));
+}
+
+Task<bool> Election::is_alive(Revision heartbeat) {
+  const auto has_beaten = [&] { return ledger_.elections.revision(kHeartbeatName) != heartbeat; };
+  CondVar& changed = ledger_.cache.changed();
+  const std::string name = coordinator()->name();
+  const Time began = now();
+  if (co_await changed.until(has_beaten, began + 2 * kHeartbeatInterval)) co_return true;
+  const bool may_live = !answers || co_await answers(name);
+  if (may_live && co_await changed.until(has_beaten, began + kTimeout)) co_return true;
+  const Time asked = now();
+  co_await ledger_.cache.catch_up();
+  // If the store itself was unreachable, the coordinator gets a whole new timeout.
+  const bool is_excused = may_live && now() - asked > kHeartbeatInterval;
+  co_return co_await changed.until(has_beaten, is_excused ? now() + kTimeout : now());
 }
 
 Task<> Election::take_over(Term term, etcd::Transaction grounds) {

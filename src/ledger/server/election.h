@@ -16,6 +16,10 @@ class Election {
   Election(Ledger& ledger, proto::CoordinatorRecord self);
   void start();
 
+  // If set, it is asked once two heartbeats are missing. A coordinator that does not answer it
+  // either is replaced without further waiting.
+  std::function<Task<bool>(std::string name)> answers;
+
   // Waits until this host is the coordinator. The cache then holds all that any earlier
   // coordinator wrote.
   Task<Term> win();
@@ -36,6 +40,7 @@ class Election {
   Task<> take_part();
   Task<> send_heartbeat(Term term);
   Task<> stand();
+  Task<bool> is_alive(Revision heartbeat);
 
   Ledger& ledger_;
   proto::CoordinatorRecord self_;

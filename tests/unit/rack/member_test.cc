@@ -103,6 +103,14 @@ TEST_F(Succession, CountsFromItsLatestTakeoverNotice) {
   EXPECT_GT(replace_leader(), may_grant_until);
 }
 
+TEST_F(Succession, ALeaderThatHasIgnoredANoticeIsNotDialledAgain) {
+  lull();
+  result_of(sleep(kConfirmationLasts * 2 / 3));
+  member_.leader()->close("it was silent");
+  run_until([&] { return member_.leader() != nullptr; });
+  EXPECT_EQ(member_.leader()->peer().name, "a2");
+}
+
 TEST_F(Succession, DoesNotWaitAgainAfterATakeoverNoticeHasStoodForLong) {
   lull();
   ask_ledger(ElectLeader::LOOK);  // by when the member too has had its answer

@@ -1,0 +1,66 @@
+#include "rack/other_leaders.h"
+
+namespace gangway::rack {
+namespace {
+
+constexpr uint64_t kDialFee = 4 * kKiB;
+constexpr Duration kLookAgain = 100ms;
+
+struct Attempt {
+  net::ConnectionPtr connection;
+  std::optional<Error> error;
+  bool is_abandoned = false;
+  CondVar ended;
+};
+
+Task<> connect(net::Network& network, proto::LeaderRecord leader,
+               std::shared_ptr<Attempt> attempt) {
+  attempt->error = co_await try_await(
+      network.dial(leader.host(), leader.address(), network.failure_timeout() / 2),
+      attempt->connection);
+  if (attempt->is_abandoned && attempt->connection)
+    attempt->connection->close("it has been replaced");
+  attempt->ended.notify();
+}
+
+}  // namespace
+
+Task<net::ConnectionPtr> OtherLeaders::reach(std::string rack) {
+  Leader& leader = leaders_[rack];
+  const Semaphore::Permit permit = co_await leader.dialling.acquire();
+  if (leader.connection && leader.connection->is_open()) co_return leader.connection;
+  // The result of one attempt to dial holds for all callers that waited for it.
+  if (now() < leader.next_attempt) throw Error(Error::kUnknown, "{} has no leader just now", rack);
+  const auto error = co_await try_await(dial(rack), leader.connection);
+  leader.next_attempt = now() + kLookAgain;
+  if (error) throw Error(*error);
+  co_return leader.connection;
+}
+
+// A silent leader is about to be replaced, so this asks the ledger again while it waits.
+Task<net::ConnectionPtr> OtherLeaders::dial(const std::string& rack) {
+  proto::ElectLeader look;
+  look.set_rack(rack);
+  for (proto::Leader leader = co_await ledger_.elect_leader(look);;) {
+    if (leader.record().host().empty()) throw Error(Error::kUnknown, "{} has no leader yet", rack);
+    const auto attempt = std::make_shared<Attempt>();
+    const auto has_ended = [&] { return attempt->connection || attempt->error; };
+    charge_(kDialFee);
+    spawn("dialling a leader", connect(network_, leader.record(), attempt));
+    for (const int64_t term = leader.term(); leader.term() <= term;) {
+      if (co_await attempt->ended.until(has_ended, now() + kLookAgain)) break;
+      co_await try_await(ledger_.elect_leader(look, kLookAgain), leader);
+    }
+    if (attempt->connection) co_return attempt->connection;
+    if (attempt->error) throw Error(*attempt->error);
+    attempt->is_abandoned = true;
+  }
+}
+
+void OtherLeaders::close() {
+  for (auto& [rack, leader] : leaders_) {
+    if (leader.connection) leader.connection->close("this host no longer leads");
+  }
+}
+
+}  // namespace gangway::rack

@@ -36,3 +36,21 @@ Two things lie outside this argument:
 - **Waiting for an administrator after any loss that could hide a change.** By the argument above that is every loss. `restart_domains = false` does it.
 - **Clearing libvirt's autostart while a domain is a guest.** The guard would then need no hook. But `virsh dominfo` would be wrong, an administrator could no longer switch autostart off, and `virsh start` would still need the hook.
 - **Treating a disk that was written after the host's last word as a sign.** An overlay stops those very writes, and the clocks are another machine's.
+
+## A definition that is returned or settled
+
+Gangway no longer restarts domains, but `host confirm-off` and `vm settle` still leave a domain with the definition of its move. A check with real domains took a snapshot at the destination, cut its power, and started the returned domain: it wrote into the base image. There was only a warning.
+
+| option | outcome |
+|---|---|
+| ask for every disk after every such loss | It covers every change. But the administrator knows no more than the storage shows, and would learn to paste the old names |
+| undefine the returned domain if there is a sign | Only an event would tell of it, and libvirt may delete its TPM's state |
+| **keep its move file if there is a sign** | Chosen. libvirt refuses to start it, `vm list` and `status` show it, and `vm settle --disk` ends that |
+
+The signs are a qcow2 image in the directory of one of its disks that has a written disk in its chain, and a backing file that is newer than its overlay. The old search also weighed each overlay's age and remembered the idle ones, in 280 lines, since a false alarm stopped an automatic restart. Now an administrator is at work anyway, so any overlay counts.
+An overlay elsewhere and a block copy leave nothing beside the disks. The first has a test that is expected to fail.
+
+## A daemon and a QEMU that both die in Finish
+
+The source's paused copy cannot be resumed then. libvirtd ends Finish without its caller, and a `virsh resume` that waits for the job runs next. So a QEMU that died in Finish, and one that ran, wrote to its disk and then died, leave the next daemon the same note and a domain that is shut off. Memory from before such a write would corrupt the disk.
+The domain is treated as any whose QEMU has crashed: it is defined at the destination alone, an event says so, and `virsh start` works. `test_domain_arrivals.py` holds Finish at a relay and kills both.

@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import struct
+import threading
 import time
 
 import libvirt
@@ -14,6 +15,7 @@ from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
+from libvirt_relay import FINISH, relay_calls
 from virt import (
     Copy,
     has_loaded,
@@ -180,6 +182,36 @@ def test_a_domain_that_dies_as_it_resumes_is_reported_and_can_be_started(lab):
     drain.wait(300)
     host = assert_is_shut_off_and_starts(fleet, "web")
     assert any("virsh start" in e["text"] and host in e["text"] for e in lab.events("web"))
+
+
+def test_a_domain_whose_daemon_and_qemu_die_in_finish_is_reported_and_can_be_started(lab):
+    """libvirt ends Finish without the daemon, so others may have resumed the domain since."""
+    fleet = Fleet(lab)
+    reached, struck = threading.Event(), threading.Event()
+
+    def hold_finish(procedure, message):
+        if procedure == FINISH:
+            reached.set()
+            struck.wait()
+        return message
+
+    for host in set(fleet.uris) - {SOURCE}:
+        relay_calls(lab, fleet, host, hold_finish)
+    start(lab, fleet, "web")
+    drain = lab.start_drain("r01")
+    wait_for(reached.is_set)
+    qemu, host = next(each for each in qemu_processes(lab, "web").items() if each[1] != SOURCE)
+    lab.command("strike", "kill", host)
+    processes.kill([qemu])
+    struck.set()
+    lab.command("undo", "kill")
+    drain.wait(300)
+    assert fleet.wait_until_at_rest("web", Copy("shut off", True, False)) == host
+    wait_for(
+        lambda: any("virsh start" in e["text"] and host in e["text"] for e in lab.events("web"))
+    )
+    fleet.domain(host, "web").create()
+    wait_for(lambda: boots(lab, "web") == 2)
 
 
 def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):

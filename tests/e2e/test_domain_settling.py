@@ -1,12 +1,17 @@
 """`gangway vm settle` and `gangway vm definition` act on the domain that is meant, and only once."""
 
 import json
+import re
+import shlex
+import subprocess
 
+import libvirt
 import pytest
-from domains import TPM, Fleet
+from domains import TPM, Fleet, disk
 from harness import needs_root, wait_for
-from test_domain_arrivals import SOURCE, drain_held, start
-from virt import move_files
+from test_domain_arrivals import SOURCE, drain_held, handed_over, start
+from test_domain_unsettled import abort_without_a_daemon, start_when_settled
+from virt import FENCED, move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -109,3 +114,85 @@ def test_a_host_that_has_lost_only_its_daemon_is_neither_off_nor_forgotten(lab):
     lab.command("strike", "kill", SOURCE)
     assert "its address answers" in lab.gangway("host", "confirm-off", SOURCE, status=1).stderr
     assert "may still run domains" in lab.gangway("host", "forget", SOURCE, status=1).stderr
+
+
+def make_image(lab, name, backing=None):
+    lab.layout.guests.mkdir(exist_ok=True)
+    image, options = lab.layout.guests / name, ["-b", backing, "-F", "qcow2"] if backing else []
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", *options, image, "1M"], check=True)
+    return image
+
+
+def start_on(lab, fleet, image):
+    return start(lab, fleet, "db", autostart=True, devices=disk(image).replace("'raw'", "'qcow2'"))
+
+
+def snapshot(domain, name, more=""):
+    flags = libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_DISK_ONLY
+    domain.snapshotCreateXML(f"<domainsnapshot><name>{name}</name>{more}</domainsnapshot>", flags)
+
+
+def written_file(domain):
+    return re.search("<source file='(.*?)'", domain.XMLDesc())[1]
+
+
+def advice_in(text):
+    assert "--disk" in text, text
+    return shlex.split(re.search("`gangway (vm settle [^`]* --disk .*?)`", text)[1])
+
+
+UNSEEN = pytest.param(
+    "snapshot elsewhere", marks=[pytest.mark.known_issue, pytest.mark.xfail(reason="no sign")]
+)
+
+
+@pytest.mark.parametrize("change", ["snapshots", "commit", "none", UNSEEN])
+def test_a_returned_domain_starts_only_on_the_file_that_it_wrote_last(lab, change):
+    fleet = Fleet(lab)
+    make_image(lab, "base")
+    make_image(lab, "sibling", "base")
+    start_on(lab, fleet, make_image(lab, "db.qcow2", "base"))
+    drain, _, host = handed_over(lab, "db")
+    wait_for(lambda: fleet.copy(host, "db").state == "running")
+    there = fleet.domain(host, "db")
+    if change == "snapshots":
+        snapshot(there, "first")
+        snapshot(there, "and second")
+    elif change == "snapshot elsewhere":
+        (far := lab.layout.guests / "far").mkdir()
+        snapshot(there, "far", f"<disks><disk name='vda'><source file='{far}/db'/></disk></disks>")
+    elif change == "commit":
+        there.blockCommit("vda", None, None, 0, libvirt.VIR_DOMAIN_BLOCK_COMMIT_ACTIVE)
+        wait_for(lambda: "ready='yes'" in there.XMLDesc())
+        there.blockJobAbort("vda", libvirt.VIR_DOMAIN_BLOCK_JOB_ABORT_PIVOT)
+        there.blockResize("vda", 2048)  # in place of a guest that writes
+    last = written_file(there)
+    fleet.cut_power(host)
+    drain.wait(120)
+    if change in ("snapshots", "commit"):
+        wait_for(lambda: "--disk" in lab.vms().get("db", {}).get("last_error", ""))
+        with pytest.raises(libvirt.libvirtError, match=FENCED):
+            fleet.domain(SOURCE, "db").create()
+        assert "may be out of date" in refusal(lab, 1, "settle", "db", "--on", SOURCE)
+        lab.gangway(*advice_in(lab.vms()["db"]["last_error"]))
+    assert written_file(start_when_settled(fleet.domain(SOURCE, "db"))) == last
+
+
+@pytest.mark.parametrize("overlay", ["is wanted", "is of no use"])
+def test_a_stranded_domain_with_an_overlay_is_defined_only_with_a_named_disk(lab, overlay):
+    fleet = Fleet(lab)
+    domain = start_on(lab, fleet, base := make_image(lab, "db.qcow2"))
+    abort_without_a_daemon(fleet, "db")
+    snapshot(domain, "nightly")
+    last = written_file(domain) if overlay == "is wanted" else str(base)
+    fleet.cut_power(SOURCE, confirm=False)
+    lab.gangway("host", "confirm-off", SOURCE)
+    settle = "settle", "db", "--on", "r02-h01"
+    wait_for(lambda: not fleet.connection("r02-h01").listAllDomains())
+    advice = advice_in(refusal(lab, 1, *settle))
+    for wrong in ("vda", f"vdb={last}", "vda=db.qcow2", f"vda={last}.gone", "vda=/etc/passwd"):
+        refusal(lab, 2, *settle, "--disk", wrong)
+    assert not fleet.connection("r02-h01").listAllDomains()
+    assert "vm settle" in lab.vms()["db"]["last_error"]
+    lab.gangway(*(advice if overlay == "is wanted" else ["vm", *settle, "--disk", f"vda={base}"]))
+    assert written_file(start_when_settled(fleet.domain("r02-h01", "db"))) == last

@@ -222,6 +222,8 @@ proto::Inventory Inventory::current() const {
     fence.set_source(file.source());
     fence.set_destination(file.destination());
     fence.set_runs(entries_.contains(uuid) && entries_.at(uuid).listed.motion == Motion::kRuns);
+    if (const auto doubt = doubts_.find(MoveId{file.move()}); doubt != doubts_.end())
+      fence.set_doubt(doubt->second);
   }
   inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
   for (const auto& [uuid, at] : seen_at_) {

@@ -23,6 +23,10 @@ class Inventory {
   Task<> run(std::function<void(uint64_t)> publish);
   void note_changed(const std::string& uuid);  // or all, if that is empty
   Task<proto::Inventory> look();
+  // As in Inventory.Fence, for as long as that move has a file.
+  void set_doubt(MoveId move, const std::string& text) {
+    if (std::exchange(doubts_[move], text) != text) note_changed("");
+  }
   std::vector<std::string> uuids() const {
     const auto keys = std::views::keys(entries_);
     return {keys.begin(), keys.end()};
@@ -65,6 +69,7 @@ class Inventory {
   CondVar changed_;  // those two, or the next
   bool is_look_wanted_ = false;
   std::map<std::string, Time> seen_at_;  // by UUID: the last sign of each domain, for a while
+  std::map<MoveId, std::string> doubts_;
   Semaphore listing_;
   Semaphore describing_{2};  // a domain whose storage hangs must leave some calls for the moves
   Time silent_since_ = Time::max();

@@ -256,7 +256,22 @@ Task<> Settler::report(Report::What what) {
       ledger::Urgent::kSoon);
 }
 
+// The domain may have run at its destination, and have got other disks there. If the storage
+// suggests that, the move file stays until an administrator has named them.
+Task<> Settler::check_disks() {
+  if (facts_.process != Process::kNone || parts_.disks_confirmed.contains(move_)) co_return;
+  proto::DefineDomain request;
+  *request.mutable_definition() = file_.guest();
+  const auto check = [&](DomainHost& host) { host.update_disks(request); };
+  const auto error = co_await try_await(parts_.libvirt.run(check));
+  if (!error) co_return;
+  if (error->kind() == Error::kUnknown) throw Error(*error);
+  parts_.inventory.set_doubt(move_, error->what());
+  throw Error(Error::kCorrupt, "{}", error->what());
+}
+
 Task<> Settler::release(bool start) {
+  if (facts_.is_source && facts_.verdict == Verdict::kWonShutOff) co_await check_disks();
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();
@@ -293,6 +308,7 @@ Task<> Settler::release(bool start) {
                                    file_.destination()));
   }
   co_await parts_.files.remove(domain_.uuid());
+  parts_.disks_confirmed.erase(move_);
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {
     spdlog::info("starting it, as libvirt would have at boot: guest={}", name_);

@@ -16,6 +16,7 @@ struct DomainParts {
   MoveHooks hooks;
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
+  std::set<MoveId> disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only
@@ -45,6 +46,7 @@ class Settler {
   Task<> check_size_of_next_boot();
   Task<> sync_arrival();
   Task<> report(Report::What what);
+  Task<> check_disks();
   Task<> release(bool start);
   Task<bool> is_edited();
   void tell_undefined(const std::string& kept, bool is_edited);

@@ -17,7 +17,7 @@ struct Options {
   std::string file;
   std::string name;
   std::string host;
-  std::vector<std::string> names;
+  std::vector<std::string> names, disks;
   std::optional<std::string> older_than;
   std::optional<std::string> tenant, group;
   std::optional<bool> isolated;
@@ -124,14 +124,20 @@ void settle(Invocation& invocation, const Options& options) {
   check_name("a guest", options.name);
   api::SettleVm request;
   request.set_host(options.host);
+  for (const std::string& disk : options.disks) {
+    const size_t sign = disk.find('=');
+    if (sign == std::string::npos ||
+        !request.mutable_disks()->insert({disk.substr(0, sign), disk.substr(sign + 1)}).second) {
+      throw Error(Error::kInvalid, "give --disk once for each disk, as in vda=/images/web.qcow2");
+    }
+  }
   const auto settled = invocation.client().call<api::SettledVm>(
       "POST /v1/vms/" + options.name + "/settle", request, kStarting);
   invocation.show(to_json(settled),
                   settled.active()
                       ? fmt::format("{} runs on {}.", options.name, options.host)
                       : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`, "
-                                    "but first check its disks: the definition is as old as its "
-                                    "move, and after a snapshot it names the wrong files.",
+                                    "unless its disks were moved to other files on the lost host.",
                                     options.name, options.host, settled.uuid()));
 }
 
@@ -259,6 +265,9 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   command = add(vm, "settle", "Say which host keeps a domain whose move cannot end", settle);
   command->add_option("NAME", options->name, "The guest")->required();
   add_value(command, "--on", "HOST", options->host, "The host that keeps it")->required();
+  add_value(command, "--disk", "TARGET=FILE", options->disks,
+            "The file that the guest wrote last, if a snapshot or a commit may have changed it")
+      ->allow_extra_args(false);
   command->footer(
       "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
       "start`\n"

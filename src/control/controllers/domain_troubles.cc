@@ -166,7 +166,8 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster) {
   for (const std::string& host : cluster.inventory.hosts_with_fences()) {
     const Listing& listing = cluster.inventory.listing(host);
     for (const proto::Inventory::Fence& fence : listing.fences) {
-      if (!is_unknown_to_store(cluster, host, fence)) continue;
+      const bool is_unknown = is_unknown_to_store(cluster, host, fence);
+      if (!is_unknown && fence.doubt().empty()) continue;
       Trouble trouble{.host = host, .is_down = !listing.has_process_of(fence.uuid())};
       trouble.domain.set_name(fence.guest());
       trouble.domain.mutable_libvirt()->set_uuid(fence.uuid());
@@ -180,6 +181,7 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster) {
                     "{} does not know how its move from {} to {} ended, and the store cannot say; "
                     "run `gangway vm settle {} --on HOST` for the host that is to keep it",
                     host, fence.source(), fence.destination(), fence.guest());
+      if (!is_unknown) trouble.text = fence.doubt();
       troubles.push_back(std::move(trouble));
     }
   }

@@ -90,8 +90,8 @@ void UncommittedMoves::reconcile_domain(const std::string& name, const proto::Gu
     if (!searches_[move.id()].is_nowhere(cluster_, guest)) return;
     const std::string text = fmt::format(
         "it went down with {0} in its move, and is shut off on {1}; start it there with `virsh "
-        "start`. If it was transient, first run `gangway vm settle {2} --on {1}`. Check its disks, "
-        "in case it got a snapshot on {0}",
+        "start`. If it was transient, or libvirt refuses, first run `gangway vm settle {2} --on "
+        "{1}`",
         guest.owner(), move.source(), name);
     queue_.write(name, ledger::return_shut_off(guest, "that host is off", unix_ms()),
                  Event{.kind = "returned",

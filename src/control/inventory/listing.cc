@@ -53,6 +53,7 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
     }
     fence.set_guest(excerpt(fence.guest()));
     fence.set_uuid(excerpt(fence.uuid()));
+    fence.set_doubt(Error(Error::kFailed, "{:.2000}", fence.doubt()).what());
     listing.fences.push_back(std::move(fence));
   }
   for (const auto& [uuid, ms_ago] : inventory.left_ms_ago())

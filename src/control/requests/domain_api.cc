@@ -215,6 +215,21 @@ Task<> return_to(ClusterView& cluster, proto::GuestRecord guest, std::string kee
     throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
 }
 
+// Before the verdict, so that a domain whose disks are in doubt stays listed. A definition that no
+// move file fences is the administrator's own, and so is that of a domain that runs.
+Task<> update_disks(ClusterView& cluster, std::string keeper, proto::DefineDomain request) {
+  const std::string& uuid = request.definition().libvirt().uuid();
+  const Listing& listing = cluster.inventory.listing(keeper);
+  const auto fence = std::ranges::find(listing.fences, uuid, &proto::Inventory::Fence::uuid);
+  if (listing.domains.contains(uuid) && (fence == listing.fences.end() || fence->runs())) {
+    if (request.disks().empty()) co_return;
+    throw Error(Error::kInvalid, "{} already has {}; change its disks there with `virsh edit`",
+                keeper, request.definition().name());
+  }
+  request.set_only_update_disks(true);
+  co_await call_host(cluster, keeper, request);
+}
+
 }  // namespace
 
 Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
@@ -301,10 +316,15 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
   // An end that has lost is about to discard what it has.
   const bool has_it = cluster.inventory.listing(keeper).domains.contains(uuid) &&
                       !cluster.has_yet_to_settle(last.guest(), keeper);
+  proto::DefineDomain definition;
+  *definition.mutable_definition() = domain;
+  definition.mutable_definition()->set_name(name);
+  *definition.mutable_disks() = request.disks();
   if (!moves.empty() && !has_it) {
-    const proto::SavedDomain saved = co_await saved_definition_of(cluster.ledger, domain);
-    check_loses_no_state(saved, last, keeper);
+    *definition.mutable_saved() = co_await saved_definition_of(cluster.ledger, domain);
+    check_loses_no_state(definition.saved(), last, keeper);
   }
+  co_await update_disks(cluster, keeper, definition);
   Event event{actor, "settle", name, last.gang(), "is to stay on " + keeper};
   event.request_id = last.id();
   if (!moves.empty() && !co_await cluster.term.write(std::move(verdicts), event))
@@ -329,8 +349,6 @@ Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor)
           "no move of {} is unsettled, and {} does not list it; see `gangway vm definition --help`",
           name, keeper);
     }
-    proto::DefineDomain definition;
-    *definition.mutable_definition() = domain;
     *definition.mutable_saved() = co_await saved_definition_of(cluster.ledger, domain);
     co_await call_host(cluster, keeper, definition);
   }

@@ -1,6 +1,5 @@
 #include "libvirt/storage/open_disks.h"
 
-#include <endian.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -10,8 +9,8 @@
 #include "guest/process/procfs.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/qemu/opened_as.h"
-#include "libvirt/storage/as_owner.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/qcow2.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -32,16 +31,6 @@ void visit_layers(pugi::xml_node domain,
 std::string_view format_of(pugi::xml_node layer) {
   const char* element = layer.name() == std::string_view("disk") ? "driver" : "format";
   return layer.child(element).attribute("type").value();
-}
-
-// Only the attribute that libvirt heeds counts.
-Path path_of(virConnectPtr connection, pugi::xml_node layer) {
-  const std::string_view type = layer.attribute("type").as_string("file");
-  const pugi::xml_node source = layer.child("source");
-  if (type == "file") return source.attribute("file").value();
-  if (type == "block") return source.attribute("dev").value();
-  const bool has_volume = type == "volume" && source.attribute("volume");
-  return has_volume ? path_of_volume(connection, source) : Path();
 }
 
 class Descriptors {
@@ -95,29 +84,18 @@ uint64_t size_of(const Path& descriptor) {
 
 }  // namespace
 
+// Only the attribute that libvirt heeds counts.
+Path path_of_layer(virConnectPtr connection, pugi::xml_node layer) {
+  const std::string_view type = layer.attribute("type").as_string("file");
+  const pugi::xml_node source = layer.child("source");
+  if (type == "file") return source.attribute("file").value();
+  if (type == "block") return source.attribute("dev").value();
+  const bool has_volume = type == "volume" && source.attribute("volume");
+  return has_volume ? path_of_volume(connection, source) : Path();
+}
+
 Path data_file_of(const Path& image) {
-  constexpr uint32_t kMagic = 0x514649fb, kDataFileName = 0x44415441, kHasDataFile = 1 << 2;
-  constexpr size_t kFeaturesAt = 76, kLengthAt = 100, kMaxHeaderBytes = 64 * kKiB;
-  const File found = File::open(image, O_PATH);
-  const Path same = fmt::format("/proc/self/fd/{}", found.descriptor());
-  File file(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (struct stat status{}; !file && ::fstat(found.descriptor(), &status) == 0) {
-    const AsOwner owner(status.st_uid, status.st_gid);
-    file = File(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  }
-  if (!file) {
-    throw Error(Error::kConflict,
-                "neither root nor its owner can read its image, which may name a data file");
-  }
-  std::string header(kMaxHeaderBytes, 0);
-  file.read_at(0, {reinterpret_cast<uint8_t*>(header.data()), header.size()});
-  const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
-  if (number(0) != kMagic || number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return {};
-  for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
-       at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
-    if (number(at) == kDataFileName) return "/" / Path(header.substr(at + 8, number(at + 4)));
-  }
-  throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
+  return read_qcow2_header(image).value_or(Qcow2Header()).data_file;
 }
 
 std::map<Path, bool> find_data_files(virConnectPtr connection, pugi::xml_node domain) {
@@ -129,7 +107,7 @@ std::map<Path, bool> find_data_files(virConnectPtr connection, pugi::xml_node do
   visit_layers(domain, [&](pugi::xml_node layer, const std::string&) {
     const pugi::xml_node source = layer.child("source");
     if (format_of(layer) != "qcow2" || source.child("dataStore")) return;
-    const Path image = path_of(connection, layer);
+    const Path image = path_of_layer(connection, layer);
     if (!image.is_absolute()) return;
     const std::string key =
         fmt::format("{} {} {} {}", domain.child_value("uuid"), domain.attribute("id").value(),
@@ -176,7 +154,7 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
   visit_layers(domain, [&](pugi::xml_node layer, const std::string& name) {
     const bool written = layer.name() == std::string_view("disk") && !layer.child("readonly");
     const pugi::xml_node source = layer.child("source");
-    const Path path = path_of(connection, layer);
+    const Path path = path_of_layer(connection, layer);
     if (path.empty()) return;
     if (source.attribute("volume") && is_on_network(source, path)) {
       proto::OpenDisk& facts = disks.emplace_back().facts;
@@ -187,7 +165,7 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
     }
     const Path image = add(name, path, written).descriptor;
     if (format_of(layer) != "qcow2") return;
-    Path data = path_of(connection, source.child("dataStore"));
+    Path data = path_of_layer(connection, source.child("dataStore"));
     if (data.empty()) data = data_file_of(image);
     if (!data.empty()) add("the data file of " + name, data, written).is_data_file = true;
   });

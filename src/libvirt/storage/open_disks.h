@@ -20,6 +20,9 @@ struct OpenDisk {
   std::string target;  // of its disk, if the guest writes to this file
 };
 
+// Of a <disk> or a <backingStore>. Empty if it has no medium, or names a server.
+Path path_of_layer(virConnectPtr connection, pugi::xml_node layer);
+
 // A qcow2 image may keep its data in another file, which older versions of libvirt know nothing of.
 // Returns an empty path if it does not.
 Path data_file_of(const Path& image);

@@ -234,7 +234,9 @@ class Host : public guest::DomainHost {
     undefine(domain.uuid());
   }
 
-  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+  void define(const proto::DefineDomain& request) override {
+    const std::string& uuid = request.definition().libvirt().uuid();
+    const proto::SavedDomain& saved = request.saved();
     if (definitions().contains(uuid)) throw Error(Error::kConflict, "it is defined already");
     libvirtd(machine_).define(uuid, {version_in(saved)});
   }

@@ -1,0 +1,52 @@
+#include "libvirt/storage/qcow2.h"
+
+#include <endian.h>
+#include <fcntl.h>
+
+#include "base/error.h"
+#include "base/units.h"
+#include "libvirt/storage/as_owner.h"
+
+namespace gangway::libvirt {
+namespace {
+
+std::string read_start(const Path& image) {
+  constexpr size_t kMaxHeaderBytes = 64 * kKiB;
+  const File found = File::open(image, O_PATH);
+  const Path same = fmt::format("/proc/self/fd/{}", found.descriptor());
+  File file(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (struct stat status{}; !file && ::fstat(found.descriptor(), &status) == 0) {
+    const AsOwner owner(status.st_uid, status.st_gid);
+    file = File(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  }
+  if (!file) {
+    throw Error(Error::kConflict,
+                "neither root nor its owner can read its image, which may name a data file");
+  }
+  std::string start(kMaxHeaderBytes, 0);
+  file.read_at(0, {reinterpret_cast<uint8_t*>(start.data()), start.size()});
+  return start;
+}
+
+}  // namespace
+
+std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
+  constexpr uint32_t kMagic = 0x514649fb, kDataFileName = 0x44415441, kHasDataFile = 1 << 2;
+  constexpr size_t kBackingAt = 12, kBackingBytesAt = 16, kFeaturesAt = 76, kLengthAt = 100;
+  const std::string header = read_start(image);
+  const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
+  if (number(0) != kMagic) return std::nullopt;
+  Qcow2Header found;
+  if (const size_t at = number(kBackingAt); at != 0 && at < header.size())
+    found.backing_file = image.parent_path() / header.substr(at, number(kBackingBytesAt));
+  if (number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return found;
+  for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
+       at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
+    if (number(at) != kDataFileName) continue;
+    found.data_file = "/" / Path(header.substr(at + 8, number(at + 4)));
+    return found;
+  }
+  throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
+}
+
+}  // namespace gangway::libvirt

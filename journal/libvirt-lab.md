@@ -103,7 +103,7 @@ That gains one second of any drain, however long, so it was not built.
 
 The machines share no disk, and software emulation is too slow for a real database of 6 GiB. So the role `scripted` runs the emulated guest's script inside Linux, from memory alone.
 Its floor can then be worked out by replay, with no copy of 64 GiB to fetch. Under emulation it writes at most 115 to 160 MB/s of random bytes, so the guest that outruns
-the cap has a scenario of its own, with a lower cap. [The benchmarks](../docs/benchmarks.md#domains-that-libvirt-runs) have the figures.
+the cap has a scenario of its own, with a lower cap. [The benchmarks](figures-of-0.1.0.md#domains-that-libvirt-runs) have the figures.
 
 ## The whole matrix on the last source
 

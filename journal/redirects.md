@@ -88,7 +88,7 @@ source a fixed share of all bytes, so that source seemed to pay only half of the
 
 ## On 25 separate machines
 
-The nine runs of the final design are in [the benchmarks](../docs/benchmarks.md#with-unequal-and-slow-hosts). These are all the earlier ones. Each row of `true-size` had new machines. All audits of finished runs passed, with no resend and no aborted move.
+The nine runs of the final design are in [the benchmarks](figures-of-0.1.0.md#with-unequal-and-slow-hosts). These are all the earlier ones. Each row of `true-size` had new machines. All audits of finished runs passed, with no resend and no aborted move.
 
 | scenario | code | drain, s | over the floor | pause p50, worst, ms | worst slowdown | forecast half way | redirects |
 |---|---|---|---|---|---|---|---|

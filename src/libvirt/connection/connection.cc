@@ -1,6 +1,7 @@
 #include "libvirt/connection/connection.h"
 
 #include <libvirt/virterror.h>
+#include <spdlog/spdlog.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -133,6 +134,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
        interval = std::min(2 * interval, kMaxNudgeInterval)) {
     state_->nudge(call->handle);
   }
+  spdlog::trace("{} took {} us: uuid={}", doing, to_microseconds(now() + timeout - deadline), uuid);
   if (!call->returned) {
     call->given_up = true;
     state_->overdue.insert(uuid);

@@ -47,6 +47,8 @@ class Departure {
   // At most once for each pause, when all memory has been sent. From its return on, the guest stays
   // paused even if this daemon dies.
   virtual std::string save_device_state() = 0;
+  // Then: when the guest really stopped, if the hypervisor has told. It does not block.
+  virtual std::optional<Time> stopped_at() const { return std::nullopt; }
   // Whether its devices may go on from then, and write to the memory of the paused guest. QEMU's
   // serve their channels. It does not block.
   virtual bool writes_after_saving() const { return false; }
@@ -74,6 +76,8 @@ class Arrival {
   // Once, when the memory has been filled. The instance stays paused, and does not open its disks
   // for writing: the source may yet run on.
   virtual void load_device_state(std::string_view state) = 0;
+  // When Vmm::resume_arrival() let it run, if that did more afterwards. It does not block.
+  virtual std::optional<Time> resumed_at() const { return std::nullopt; }
 };
 
 }  // namespace gangway::guest

@@ -41,6 +41,11 @@ void DepartingGuest::note_throttle_ended() {
 
 void DepartingGuest::note_may_be_paused() { paused_at_ = paused_at(); }
 
+void DepartingGuest::note_saved() {
+  const std::optional<Time> stopped = guest_.vmm().departure().stopped_at();
+  if (stopped > paused_at_ && stopped < now()) paused_at_ = stopped;
+}
+
 void DepartingGuest::record_pause() {
   const uint64_t pause = to_microseconds(now() - paused_at() + budget_.quiet_stops());
   stats_.set_pause_us(std::max(stats_.pause_us(), pause));

@@ -24,6 +24,7 @@ class DepartingGuest {
   // Returns whether it had.
   Task<bool> resume_if_overdue();
   void note_may_be_paused();  // by something that failed
+  void note_saved();          // the hypervisor may then know that the pause began later
   bool is_paused() const { return paused_at_.has_value(); }
   Time paused_at() const { return paused_at_.value_or(now()); }
   void record_pause();  // in the statistics, as it is so far

@@ -131,15 +131,15 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
   const auto resume = [&] { return first_resume(vmm); };
   std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
   if (why_not.empty()) why_not = co_await blocking().run(resume, Priority::kUrgent);
-  started_ = now();
-  PauseNote::end(directory_);
+  started_ = vmm.arrival().resumed_at().value_or(now());
+  PauseNote::end(directory_, started_);
   if (why_not.empty()) co_return ledger::RunDecision::kRun;
 
   spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
   co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
-  co_await ledger_.retry_until_answered(ledger::arrival_request(
-      ledger_.self(), guest_->name(), guest_->instance(), proto::ChangeGuest::Report::NEVER_RAN,
-      now() - root_arrived_, why_not));
+  co_await ledger_.retry_until_answered(
+      ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
+                              proto::ChangeGuest::Report::NEVER_RAN, now() - root_sent_, why_not));
   co_return ledger::RunDecision::kEnd;
 }
 
@@ -158,7 +158,7 @@ Task<bool> DestinationMove::report_synced() {
   advance(step_, Step::kSynced, Step::kReported);
   proto::ChangeGuest change =
       ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_);
-  change.mutable_synced()->set_held_us(to_microseconds(started_ - root_arrived_));
+  change.mutable_synced()->set_held_us(to_microseconds(started_ - root_sent_));
   const auto error = co_await try_await(ledger_.retry_until_answered(change));
   co_return !error && !synced_hosts_.empty();
 }
@@ -209,6 +209,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   const auto error = co_await try_await(prepare_all());
   preparing_ = false;
   if (error) throw Error(*error);
+  prepared.set_clock_ns(now().time_since_epoch() / 1ns);
   co_return prepared;
 }
 
@@ -268,8 +269,9 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   if (sink_.has_failed()) throw Error(Error::kFailed, "the guest's new instance has died");
   if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
   phase_ = Phase::kFinalizing;
-  const Time began = root_arrived_ = now();
-  PauseNote{handover_.move(), began}.write(directory_);
+  const Time began = now(), sent_at(final_message.sent_at_ns() * 1ns);
+  root_sent_ = final_message.sent_at_ns() > 0 ? std::clamp(sent_at, check_began_, began) : began;
+  PauseNote{handover_.move(), root_sent_}.write(directory_);
   const std::string device_state(
       as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;

@@ -78,7 +78,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   FullReads::Turn turn_;
   std::optional<CpuLimiter::Lifted> cpu_lifted_;  // in a pause
   Time check_began_, check_ended_;                // in the latest pause
-  Time root_arrived_, started_;
+  Time root_sent_, started_;
   Duration store_wait_{};
   bool preparing_ = false;
   std::vector<std::string> synced_hosts_;

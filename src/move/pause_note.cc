@@ -28,9 +28,9 @@ std::optional<PauseNote> PauseNote::read(const Path& directory) {
   return PauseNote{move, Time(Duration(began)), Time(Duration(ended))};
 }
 
-void PauseNote::end(const Path& directory) {
+void PauseNote::end(const Path& directory, Time at) {
   const auto note = read(directory);
-  if (note && note->ended > now()) PauseNote{note->move, note->began, now()}.write(directory);
+  if (note && note->ended > now()) PauseNote{note->move, note->began, at}.write(directory);
 }
 
 void PauseNote::remove(const Path& directory) {

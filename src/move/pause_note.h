@@ -19,7 +19,7 @@ struct PauseNote {
 
   void write(const Path& directory) const;
   static std::optional<PauseNote> read(const Path& directory);
-  static void end(const Path& directory);  // unless it has ended, or there is none
+  static void end(const Path& directory, Time at = now());  // unless it has ended, or there is none
   static void remove(const Path& directory);
 };
 

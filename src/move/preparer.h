@@ -2,6 +2,7 @@
 
 #include "guest/tracking/memory_verifier.h"
 #include "move/downtime_budget.h"
+#include "move/peer_clock.h"
 #include "transfer/page_sender.h"
 
 namespace gangway::move {
@@ -39,6 +40,7 @@ class Preparer {
   Task<> finish();
   // Waits until no quiet stop is under way. True if one may have left the guest paused.
   Task<bool> wait_for_quiet_stop();
+  const PeerClock& destination_clock() const { return destination_clock_; }
 
  private:
   enum class Pass { kCheckOnly, kFinal };
@@ -64,6 +66,7 @@ class Preparer {
   int slow_handovers_ = 0;
   Time began_{};  // the latest pass
   Time ready_until_{};
+  PeerClock destination_clock_;
   CondVar changed_;
 };
 

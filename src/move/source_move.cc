@@ -284,7 +284,8 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
 
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover) {
-  const auto final_message = co_await switchover.make_finalize();
+  opened_->departing.note_saved();
+  auto final_message = co_await switchover.make_finalize();
   if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
   if (before_root) co_await before_root();
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
@@ -292,6 +293,8 @@ Task<> SourceMove::finalize(Switchover& switchover) {
   if (!handover_.mark_root_sent()) throw Error(*failure_);
   const Time paused_at = opened_->departing.paused_at();
   const Time deadline = opened_->budget.abort_at(paused_at);
+  times.set_root_sent_us(to_microseconds(now() - paused_at));
+  final_message.body.set_sent_at_ns(precopy_->preparer().destination_clock().nanoseconds_at(now()));
   try {
     const auto finalized = co_await connection_->call_with<proto::Finalized>(
         final_message.body, final_message.payload, deadline - now());

@@ -250,3 +250,19 @@ def test_a_disk_that_is_added_for_the_next_boot_keeps_the_domain_at_its_source(l
         domain.attachDeviceFlags(disk("/var/lib/extra.img"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     assert drain.wait(300) == 3
     wait_for(lambda: fleet.copies("web") == {SOURCE: Copy("running", True, True)})
+
+
+def test_the_reported_pause_is_what_the_guest_felt_even_if_its_source_hears_late(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "committed") as (drain, _, _):
+        lab.command("strike", "pause", SOURCE)
+    time.sleep(3)  # the length of the fault
+    lab.command("undo")
+    assert drain.wait(300) == 0
+    (move,) = json.loads(lab.gangway("drains", "report", "--json").stdout)["moves"]
+    signs = {"pause": -1, "resume": 1}
+    lines = [line for line in lab.log("web") if line["event"] in signs]
+    lines = lines[[line["event"] for line in lines].index("pause") :]
+    felt_us = sum(signs[line["event"]] * line["monotonic_ns"] for line in lines) / 1000
+    assert int(move["known_pause_us"]) == pytest.approx(felt_us, abs=1e6)

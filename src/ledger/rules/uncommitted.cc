@@ -152,8 +152,10 @@ Effect end_arrival(GuestRecord guest, const ChangeGuest::Report& report, int64_t
 void include_hold_in_pause(MoveRecord& move) {
   if (!move.has_stats() || move.held_us() == 0) return;
   const proto::PauseStats& pause = move.stats().pause();
-  move.mutable_stats()->set_pause_us(std::max(
-      move.stats().pause_us(), pause.quiet_stop_us() + pause.root_sent_us() + move.held_us()));
+  // The source counts until it has heard of the end, which is right only if its own copy runs on.
+  const uint64_t at_source = move.outcome() == MoveRecord::COMMITTED ? 0 : move.stats().pause_us();
+  move.mutable_stats()->set_pause_us(
+      std::max(at_source, pause.quiet_stop_us() + pause.root_sent_us() + move.held_us()));
 }
 
 Effect end_wait_for_resume(GuestRecord guest, int64_t unix_ms) {

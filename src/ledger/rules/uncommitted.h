@@ -52,7 +52,7 @@ Effect apply_to_uncommitted(const proto::GuestRecord& guest, const proto::Change
 Effect end_arrival(proto::GuestRecord guest, const proto::ChangeGuest::Report& report,
                    int64_t unix_ms);
 
-// Lengthens the pause in the source's statistics to what the destination has reported.
+// Corrects the pause in the source's statistics by what the destination has reported.
 void include_hold_in_pause(proto::MoveRecord& move);
 
 // For all that follow, the guest must have an uncommitted move.

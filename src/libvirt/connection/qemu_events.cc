@@ -20,8 +20,8 @@ struct Inbox {
 using SharedInbox = std::shared_ptr<Inbox>;
 
 // The guest can cause events without end. One of a new name is kept all the same.
-void receive(virConnectPtr, virDomainPtr, const char* name, long long, unsigned, const char* json,
-             void* argument) {
+void receive(virConnectPtr, virDomainPtr, const char* name, long long seconds, unsigned micros,
+             const char* json, void* argument) {
   Inbox& inbox = **static_cast<SharedInbox*>(argument);
   const std::lock_guard lock(inbox.mutex);
   const std::string details = json != nullptr ? json : "";
@@ -29,7 +29,10 @@ void receive(virConnectPtr, virDomainPtr, const char* name, long long, unsigned,
     const bool is_same = old.details == details && old.name != "STOP";  // each stop counts
     return old.name == name && (is_same || inbox.events.size() >= kMaxEvents);
   };
-  if (std::ranges::none_of(inbox.events, repeats)) inbox.events.push_back({name, details});
+  const Duration age =
+      std::chrono::system_clock::now().time_since_epoch() - 1s * seconds - 1us * micros;
+  if (std::ranges::none_of(inbox.events, repeats))
+    inbox.events.push_back({name, details, now() - age});
 }
 
 }  // namespace

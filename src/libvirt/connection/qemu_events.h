@@ -17,6 +17,7 @@ class QemuEvents {
   struct Event {
     std::string name;     // as in QEMU's monitor protocol
     std::string details;  // JSON
+    Time at{};            // by QEMU's own stamp
   };
   struct Seen {
     DomainState state;

@@ -15,7 +15,7 @@ constexpr Duration kPerformEndsWithin = 1s;  // of the end of its stream
 constexpr Duration kRestartsWithin = 10s;
 
 constexpr char kEvents[] =
-    "^(SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|DEVICE_DELETED|RESET|MIGRATION_PASS)$";
+    "^(STOP|SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|DEVICE_DELETED|RESET|MIGRATION_PASS)$";
 constexpr char kStopsAndCauses[] =
     "^(STOP|SHUTDOWN|SUSPEND|GUEST_PANICKED|WATCHDOG|BLOCK_IO_ERROR|MIGRATION_PASS)$";
 
@@ -176,6 +176,14 @@ StateSaver::State Attempt::finish() {
     if (change_.empty()) throw;
     throw Error(Error::kConflict, "{}", change_);
   }
+}
+
+std::optional<Time> Attempt::last_stop() {
+  std::optional<Time> last;
+  for (const QemuEvents::Event& event : events_.heard()) {
+    if (event.name == "STOP") last = event.at;
+  }
+  return last;
 }
 
 // Whether the domain's definition, or its user, wants it paused after what has happened.

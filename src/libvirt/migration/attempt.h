@@ -32,7 +32,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void allow_stop();  // by QEMU itself
   void note_stopped_early() { stopped_early_ = true; }
   bool has_stopped_early() const { return stopped_early_; }
-  StateSaver::State finish();  // as StateSaver's. check() then knows for sure
+  StateSaver::State finish();       // as StateSaver's. check() then knows for sure
+  std::optional<Time> last_stop();  // as far as check() has heard
   void end_watch() { is_watched_ = false; }
 
   // Ends the job. Returns whether somebody else has paused the domain in it, which then stays so.

@@ -25,6 +25,8 @@ class Incoming final : public guest::Arrival {
 
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
+  std::optional<Time> resumed_at() const override { return resumed_at_; }
+  void note_resumed() { resumed_at_ = now(); }
 
   void finish();  // makes it an ordinary paused domain
 
@@ -54,6 +56,7 @@ class Incoming final : public guest::Arrival {
   std::string answer_;
   std::optional<DestinationDisks> disks_;
   Path tpm_;
+  std::optional<Time> resumed_at_;
   std::optional<guest::Process> qemu_;
   const DomainMemory* memory_ = nullptr;         // with the last
   std::optional<std::string> performed_cookie_;  // once loading has begun

@@ -300,6 +300,7 @@ std::string Outgoing::save_device_state() {
   StateSaver::State saved = current->finish();
   const bool was_running = current->check();
   current->end_watch();
+  stopped_at_ = current->last_stop();
   // Perform has returned, so libvirt no longer undoes a suspend by itself, and none is owed.
   if (!was_running || !hold_.was_running()) hold_.begin(was_running);
   // The stream of a nearly empty guest can be over before its socket has been narrowed.

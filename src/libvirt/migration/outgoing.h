@@ -32,6 +32,7 @@ class Outgoing final : public guest::Departure {
   std::optional<Time> stopped_since() override;
   void pause() override;
   std::string save_device_state() override;
+  std::optional<Time> stopped_at() const override { return stopped_at_; }
   bool writes_after_saving() const override { return true; }
   bool has_full_channel() const override { return has_full_channel_; }
   size_t pages_in_device_state() const override { return pages_in_state_; }
@@ -88,6 +89,7 @@ class Outgoing final : public guest::Departure {
   std::string offered_xml_;
   std::string offered_variables_;
   std::string prepared_cookie_;
+  std::optional<Time> stopped_at_;
   bool has_full_channel_ = false;
   size_t pages_in_state_ = 0;
   StalledDisks stalls_{uri_, uuid_};

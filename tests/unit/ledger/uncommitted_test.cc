@@ -107,6 +107,12 @@ TEST_F(ArrivingDomain, TheCommitAndThePauseWaitForTheDestinationsReport) {
   EXPECT_EQ(effect.move->stats().pause_us(), 30'000'100);
 }
 
+TEST_F(ArrivingDomain, ASourceThatHearsLateDoesNotLengthenThePause) {
+  by("a",
+     "checked { id: 2 check: CHECKED stats { pause_us: 99000000 pause { root_sent_us: 100 } } }");
+  EXPECT_EQ(report(Report::RESUMED).move->stats().pause_us(), 30'000'100);
+}
+
 TEST_F(ArrivingDomain, ItGoesBackOnlyInTheSameBootAndBeforeItHasRun) {
   EXPECT_EQ(report(Report::NEVER_RAN).guest->owner(), "a");
   EXPECT_EQ(report(Report::NEVER_RAN).move->abort_cause(), MoveRecord::HANDOVER_UNDONE);

@@ -24,6 +24,8 @@ def summarize(file: Path) -> str:
         parts += _explanation(report)
     if report.get("drain"):
         parts += [f"{name} {n}" for name, n in _troubles(report, pauses).items() if n]
+    if (stolen := report["machine"]["steal"]) >= 0.5:
+        parts.append(f"stolen cores {stolen:.1f}")  # by this machine's own hypervisor
     return " ".join([*parts, "ok" if report["audit"]["passed"] else "AUDIT FAILED"])
 
 

@@ -21,7 +21,7 @@ target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
                            BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC
                            GANGWAY_VERSION="${PROJECT_VERSION}")
 target_precompile_headers(gangway_base PRIVATE base/precompiled.h)
-layer(page gangway_base zstd xxhash)
+layer(page gangway_base lz4 zstd xxhash)
 layer(net gangway_base)
 # The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
 set_source_files_properties(net/socket_traffic.cc net/tcp_info.cc

@@ -114,9 +114,9 @@ void CpuLimiter::wait() {
 }
 
 void CpuLimiter::run_exempt(const std::function<void()>& work) {
-  const Duration before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  const Duration before = thread_cpu_time();
   work();
-  exempt_ += (cpu_time(CLOCK_THREAD_CPUTIME_ID) - before).count();
+  exempt_ += (thread_cpu_time() - before).count();
 }
 
 // Never destroyed, since the pools' threads are detached.
@@ -124,6 +124,8 @@ CpuLimiter& cpu_limiter() {
   static auto* limiter = new CpuLimiter;
   return *limiter;
 }
+
+Duration thread_cpu_time() { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }
 
 size_t usable_cores() {
   cpu_set_t allowed;

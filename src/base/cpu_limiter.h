@@ -80,5 +80,6 @@ class CpuLimiter {
 
 CpuLimiter& cpu_limiter();
 size_t usable_cores();
+Duration thread_cpu_time();  // that the calling thread has used
 
 }  // namespace gangway

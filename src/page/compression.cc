@@ -1,13 +1,17 @@
 #include "page/compression.h"
 
+#include <lz4.h>
 #include <zstd.h>
 
 #include <bit>
+#include <utility>
 
 #include "base/error.h"
 
 namespace gangway::page {
 namespace {
+
+constexpr uint8_t kLz4Mark = 4;  // no zstd frame begins with it
 
 ZSTD_CCtx* fresh_compressor() {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -16,16 +20,39 @@ ZSTD_CCtx* fresh_compressor() {
   return context.get();
 }
 
+Buffer compress_with_lz4(const Buffer& plain) {
+  if (plain.size() <= 2 || plain.size() > LZ4_MAX_INPUT_SIZE) return plain;
+  const Buffer packed(plain.size() - 1);
+  packed.data()[0] = kLz4Mark;
+  const int size =
+      LZ4_compress_default(as_text(plain.span()).data(), reinterpret_cast<char*>(packed.data() + 1),
+                           static_cast<int>(plain.size()), static_cast<int>(packed.size() - 1));
+  return size > 0 ? packed.slice(0, 1 + size) : plain;
+}
+
+Error does_not_decompress(Bytes packed, Bytes plain) {
+  return {Error::kCorrupt, "{} bytes do not decompress to {}", packed.size(), plain.size()};
+}
+
+void decompress_with_lz4(Bytes packed, MutableBytes plain) {
+  if (std::max(packed.size(), plain.size()) > LZ4_MAX_INPUT_SIZE)
+    throw does_not_decompress(packed, plain);
+  const int size =
+      LZ4_decompress_safe(as_text(packed).data() + 1, reinterpret_cast<char*>(plain.data()),
+                          static_cast<int>(packed.size() - 1), static_cast<int>(plain.size()));
+  if (std::cmp_not_equal(size, plain.size())) throw does_not_decompress(packed, plain);
+}
+
 }  // namespace
 
 Buffer compress(const Buffer& plain, Effort effort) {
   if (effort == Effort::kNone || plain.empty()) return plain;
+  if (effort == Effort::kQuick) return compress_with_lz4(plain);
   // Level 1 looks for matches of 6 or 7 bytes. Memory has many of 5, which cost no more to find.
-  const bool quick = effort == Effort::kQuick;
   ZSTD_CCtx* const context = fresh_compressor();
-  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, quick ? -4 : 1);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, quick ? 0 : 5);
-  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, quick ? 0 : 14);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_minMatch, 5);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_hashLog, 14);
   const Buffer packed(plain.size() - 1);
   const size_t size =
       ZSTD_compress2(context, packed.data(), packed.size(), plain.data(), plain.size());
@@ -35,7 +62,11 @@ Buffer compress(const Buffer& plain, Effort effort) {
 Buffer decompress(const Buffer& packed, size_t size) {
   if (packed.size() == size) return packed;
   Buffer plain(size);
-  decompress_with_prefix(packed.span(), plain.span(), 0);
+  if (!packed.empty() && packed.data()[0] == kLz4Mark) {
+    decompress_with_lz4(packed.span(), plain.span());
+  } else {
+    decompress_with_prefix(packed.span(), plain.span(), 0);
+  }
   return plain;
 }
 
@@ -59,7 +90,7 @@ void decompress_with_prefix(Bytes packed, MutableBytes both, size_t prefix_bytes
   ZSTD_DCtx_refPrefix(context.get(), both.data(), prefix_bytes);
   if (ZSTD_decompressDCtx(context.get(), plain.data(), plain.size(), packed.data(),
                           packed.size()) != plain.size()) {
-    throw Error(Error::kCorrupt, "{} bytes do not decompress to {}", packed.size(), plain.size());
+    throw does_not_decompress(packed, plain);
   }
 }
 

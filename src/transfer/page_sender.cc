@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cpu_limiter.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway::transfer {
@@ -230,12 +231,16 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
   const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
   const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
   open->uses_bases |= compression.encoder != nullptr;
-  auto [reply, candidates, own_in_cache] = co_await compute().run(
-      [&] {
-        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta, compression,
-                            page::BlockHasher(gang_.secret()));
-      },
-      priority_);
+  CodecPolicy::Reply job{.now = now()};
+  const auto encode = [&] {
+    const Duration before = thread_cpu_time();
+    EncodedPull encoded = encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta,
+                                       compression, page::BlockHasher(gang_.secret()));
+    job.worked = thread_cpu_time() - before;
+    job.took = now() - job.now;
+    return encoded;
+  };
+  auto [reply, candidates, own_in_cache] = co_await compute().run(encode, priority_);
   if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {
     const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
                                             source_->isolated_tenant());
@@ -255,7 +260,9 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
   }
   const size_t bytes =
       reply.payload.size() + reply.body.similar().ByteSizeLong() + reply.body.ticket().size();
-  similarity_.on_reply(pages, priority_);
+  job.pages = pages;
+  job.idle_share = connection_->idle_share_of_cap();
+  similarity_.on_reply(job, priority_);
   open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);
   counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());

@@ -14,9 +14,10 @@ SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& 
 // Urgent pages are few, and must not wait for bases. Inside a rack there is no cap to save.
 Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
   if (!gang_.compress()) co_return Compression{.effort = page::Effort::kNone};
-  if (priority == Priority::kUrgent || !connection_.is_paced() || missed_a_base_) {
-    co_return Compression();
-  }
+  if (!connection_.is_paced()) co_return Compression();
+  const page::Effort codec = host_->codec.choose();
+  if (codec != page::Effort::kCore || priority == Priority::kUrgent || missed_a_base_)
+    co_return Compression{.effort = codec};
   const auto level = host_->effort.choose(pages);
   if (!level) co_return Compression();
   if (!encoder_) co_await make_encoder();
@@ -46,9 +47,10 @@ Task<> SimilaritySender::make_encoder() {
       [&] { return std::make_unique<page::SimilarityEncoder>(memory, sharing); });
 }
 
-void SimilaritySender::on_reply(size_t pages, Priority priority) {
+void SimilaritySender::on_reply(const CodecPolicy::Reply& reply, Priority priority) {
   if (priority == Priority::kUrgent || !connection_.is_paced()) return;
-  host_->effort.on_reply(pages, connection_.idle_share_of_cap());
+  host_->codec.on_reply(reply);
+  host_->effort.on_reply(reply.pages, reply.idle_share);
 }
 
 void SimilaritySender::on_ack(const proto::PullAck& ack) {

@@ -19,7 +19,7 @@ class SimilaritySender {
 
   // For a pull of that many pages.
   Task<Compression> choose(size_t pages, Priority priority);
-  void on_reply(size_t pages, Priority priority);
+  void on_reply(const CodecPolicy::Reply& reply, Priority priority);
   void on_ack(const proto::PullAck& ack);
   void add_base(PageNumber page, Candidate candidate);
   // The same as SimilarityEncoder::remove_base, for several.

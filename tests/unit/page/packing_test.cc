@@ -38,11 +38,13 @@ TEST(Compression, NeverGrowsAnythingAndIsUndone) {
 }
 
 TEST(Compression, RefusesWhatDoesNotComeToTheStatedSize) {
-  const Buffer packed = compress(Buffer::copy_of(as_bytes(zero_pages(2))), Effort::kCore);
-  for (const size_t size : {size_t{0}, kPageSize, 3 * kPageSize}) {
-    EXPECT_THAT([&] { decompress(packed, size); }, Fails(Error::kCorrupt, "do not decompress"));
+  for (const Effort effort : {Effort::kQuick, Effort::kCore}) {
+    const Buffer packed = compress(Buffer::copy_of(as_bytes(zero_pages(2))), effort);
+    for (const size_t size : {size_t{0}, kPageSize, 3 * kPageSize}) {
+      EXPECT_THAT([&] { decompress(packed, size); }, Fails(Error::kCorrupt, "do not decompress"));
+    }
+    EXPECT_THROW(decompress(packed.slice(0, packed.size() - 1), 2 * kPageSize), Error);
   }
-  EXPECT_THROW(decompress(packed.slice(0, packed.size() - 1), 2 * kPageSize), Error);
   EXPECT_THROW(decompress(Buffer(), kPageSize), Error);
 }
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/units.h"
+#include "page/compression.h"
+
+namespace gangway::transfer {
+
+// Chooses zstd, LZ4 or no compression for the pages that one host sends without bases. A state
+// machine without I/O.
+//
+// Compression trades cores for room on the uplink. So it goes to a cheaper codec while the cap is
+// partly idle and its jobs wait for cores, and goes back as soon as either ends. Neither sign is
+// enough alone: the cap is also idle while moves wait for libvirt, and a busy host may still fill
+// it. Between two codecs it alternates, which keeps the uplink just full.
+class CodecPolicy {
+ public:
+  page::Effort choose() const;
+
+  struct Reply {
+    size_t pages;
+    double idle_share;  // of the cap, lately
+    Duration worked;    // the CPU time of the job that made it
+    Duration took;      // from when that job was queued until it was done
+    Time now;
+  };
+  void on_reply(const Reply& reply);
+
+ private:
+  bool sends_much(const Reply& reply);
+
+  double shortage_ = 0;  // in pages
+  Time period_began_{};
+  size_t pages_in_period_ = 0;
+  bool sends_much_ = false;
+};
+
+}  // namespace gangway::transfer

@@ -1,0 +1,68 @@
+#include "transfer/codec_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace gangway::transfer {
+namespace {
+
+using enum page::Effort;
+
+// A host whose pace is set by its cores, by the cap, or by something else.
+class Codec : public testing::Test {
+ protected:
+  struct Limits {
+    double cores;
+    double cap;  // these two in GB/s
+    double other = 100;
+  };
+
+  // Sends two thousand pulls, and counts the last thousand by their codec.
+  std::map<page::Effort, int> send(Limits limits) {
+    const std::map<page::Effort, std::pair<double, double>> seconds_and_bytes{
+        {kNone, {1, 1}}, {kQuick, {2.5, 0.53}}, {kCore, {4.5, 0.43}}};
+    std::map<page::Effort, int> counts;
+    for (int pull = 0; pull < 2000; ++pull) {
+      const page::Effort codec = policy_.choose();
+      seconds_ += (seconds_and_bytes.at(codec).first - seconds_) / 32;
+      bytes_ += (seconds_and_bytes.at(codec).second - bytes_) / 32;
+      const double by_cores = limits.cores / seconds_;
+      const double rate = std::min({by_cores, limits.cap / bytes_, limits.other});
+      now_ += from_seconds(256 * kPageSize / (rate * 1e9));
+      policy_.on_reply({.pages = 256,
+                        .idle_share = 1 - rate * bytes_ / limits.cap,
+                        .worked = 2ms,
+                        .took = rate == by_cores ? 6ms : 2ms,
+                        .now = now_});
+      if (pull >= 1000) ++counts[codec];
+    }
+    return counts;
+  }
+
+  CodecPolicy policy_;
+  Time now_{};
+  double seconds_ = 4.5;  // these two for each GB, of recent pulls
+  double bytes_ = 0.43;
+};
+
+TEST_F(Codec, FollowsTheBottleneckBothWays) {
+  EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
+  EXPECT_EQ(send({.cores = 2, .cap = 5})[kNone], 1000);
+  EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
+}
+
+TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
+  auto counts = send({.cores = 2, .cap = 0.9});
+  EXPECT_GT(counts[kNone], 300);
+  EXPECT_GT(counts[kQuick], 300);
+}
+
+TEST_F(Codec, AnIdleCapAloneCostsNoBytes) {
+  EXPECT_EQ(send({.cores = 16, .cap = 5, .other = 0.5})[kCore], 1000);
+}
+
+TEST_F(Codec, AHostThatSendsLittleKeepsToZstd) {
+  EXPECT_EQ(send({.cores = 0.1, .cap = 5})[kCore], 1000);
+}
+
+}  // namespace
+}  // namespace gangway::transfer

@@ -2,14 +2,16 @@
 """Measures the real coordinator and store against simulated racks (docs/scaling.md).
 
     cmake --build build --target all bench-simulated-racks
-    bench/control_plane/run.py [--racks 400] [--cap 200Gbps]
+    bench/control_plane/run.py [--racks 400] [--pods 1] [--cap 200Gbps]
 
 Three control hosts run as they would in production, on loopback. Each rack has 32 hosts with 20
-guests of 8 GiB each. No page moves, so the cap only sets the pace: 200Gbps makes the moves come
+domains of 8 GiB each, and 1% of the hosts that stay are silent.
+No page moves, so the cap only sets the pace: 200Gbps makes the moves come
 eight times as fast as they would at 25Gbps.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -22,6 +24,7 @@ from pathlib import Path
 
 BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).parents[2] / "build/bin"))
 CONTROL = {f"control-{i}": i for i in (1, 2, 3)}
+STEPS = ["idle", "lists", "one", "many", "failover"]
 
 
 def tls(name):
@@ -42,6 +45,7 @@ class Cluster:
     def __init__(self, root, stack):
         self.root, self.stack = root, stack
         self.ip = "127.%d.%d.%d" % tuple(random.randint(1, 250) for _ in range(3))
+        self.messages = stack.enter_context(open(root / "gangway.log", "a"))
         self.configure()
         self.supervisors = {name: self.start_daemon(name, "store") for name in CONTROL}
         self.daemons = {name: self.start_daemon(name) for name in CONTROL}
@@ -83,21 +87,26 @@ class Cluster:
         process.wait()
 
     def gangway(self, *arguments):
-        done = subprocess.run(
-            [BIN / "gangway", *arguments, "--json"],
+        return json.loads(self.run(*arguments, "--json").stdout)
+
+    def run(self, *arguments):
+        return subprocess.run(
+            [BIN / "gangway", *arguments],
             cwd=self.root,
             env={**os.environ, "GANGWAY_CONFIG": "client.toml"},
             stdout=subprocess.PIPE,
+            stderr=self.messages,
             check=True,
         )
-        return json.loads(done.stdout)
 
-    def wait_until_live(self, hosts):
+    def wait_until_listed(self, hosts):
+        """Waits until the coordinator knows the domains of all hosts that are not silent."""
         while True:
-            status = self.gangway("status")
-            if sum(host["live"] for host in status.get("hosts", [])) == hosts:
-                return status["coordinator"]
-            time.sleep(0.1)
+            known = self.gangway("status").get("hosts", [])
+            listed = [host["guests"] > 0 or host["cordoned"] for host in known if host["live"]]
+            if len(listed) >= 0.99 * hosts - 1 and all(listed):
+                return
+            time.sleep(0.5)
 
     def roles(self):
         """The process ids of the coordinator, the other control hosts, and the store."""
@@ -122,20 +131,46 @@ class Cluster:
         for role, pids in roles.items():
             cpu = max(usage(pid)[0] - before[pid] for pid in pids) / seconds
             loads.append(f"{role} {cpu:.1%} of a core, {max(usage(p)[1] for p in pids):.0f} MiB")
-        print(f"{title}: {seconds:.2f} s; {'; '.join(loads)}", flush=True)
+        print(f"{title}: {seconds:.2f} s; {'; '.join(loads)}")
+        print(file=self.racks.stdin, flush=True)
+        stores = [file.stat().st_blocks / 2048 for file in self.root.glob("*/**/snap/db")]
+        print(f"  {self.racks.stdout.readline().strip()}; store {max(stores):.1f} MiB", flush=True)
+
+    def timed(self, *arguments):
+        start = time.monotonic()
+        return self.gangway(*arguments), time.monotonic() - start
 
 
-def drain(cluster, racks, cap):
-    with cluster.measuring(f"plan {len(racks)} racks"):
-        plan = cluster.gangway("drain", *racks, "--cap", cap, "--dry-run")
-    with cluster.measuring(f"drain {len(racks)} racks"):
-        done = cluster.gangway("drain", *racks, "--cap", cap)
-    done = done.get("drain", done)
-    print(
-        f"  {done['moves']['committed']} committed and {done['moves']['aborted']} aborted,"
-        f" into {sum(int(uplink['bytes_in']) > 0 for uplink in done['uplinks'])} racks;"
-        f" the plan said {plan['seconds']:.2f} s"
-    )
+def drain(cluster, groups, cap):
+    """Plans a drain of each group of racks, all at once, and then carries them out."""
+
+    def for_all(*words):
+        with concurrent.futures.ThreadPoolExecutor(len(groups)) as threads:
+            give = lambda racks: cluster.timed("drain", *racks, "--cap", cap, *words)
+            return list(threads.map(give, groups))
+
+    size = f"{len(groups)} x {len(groups[0])} racks"
+    with cluster.measuring(f"plan {size}"):
+        plans = for_all("--dry-run")
+    with cluster.measuring(f"drain {size}"):
+        drains = for_all()
+    for (plan, planning), (done, seconds) in zip(plans, drains):
+        done = done.get("drain", done)
+        print(
+            f"  planned in {planning:.2f} s for {plan['seconds']:.1f} s; took {seconds:.1f} s:"
+            f" {done['moves']['committed']} committed and {done['moves']['aborted']} aborted,"
+            f" into {sum(int(uplink['bytes_in']) > 0 for uplink in done['uplinks'])} racks"
+        )
+
+
+def time_lists(cluster):
+    for command in ("vm list", "host list", "rack list", "status", "drains list", "events"):
+        times = []
+        for form in ([], ["--json"]):
+            start = time.monotonic()
+            cluster.run(*command.split(), *form)
+            times.append(time.monotonic() - start)
+        print(f"{command}: {times[0]:.2f} s; as JSON {times[1]:.2f} s", flush=True)
 
 
 def fail_over(cluster, racks, cap, hosts):
@@ -145,15 +180,17 @@ def fail_over(cluster, racks, cap, hosts):
     leader = cluster.gangway("status")["coordinator"]
     cluster.kill(cluster.daemons[leader])
     killed = time.monotonic()
-    cluster.wait_until_live(hosts)
-    print(f"failover: all hosts known to a new coordinator after {time.monotonic() - killed:.2f} s")
+    cluster.wait_until_listed(hosts)
+    print(f"failover: all domains known to a new coordinator after {time.monotonic() - killed:.2f} s")
     cluster.gangway("drains", "watch", name)
     print(f"drain {len(racks)} racks with that failover: {time.monotonic() - start:.2f} s")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--racks", type=int, default=400, help="at least 100 (default: 400)")
+    parser.add_argument("--racks", type=int, default=400, help="at least 40 (default: 400)")
+    parser.add_argument("--pods", type=int, default=1, help="groups of racks that share storage")
+    parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS)
     parser.add_argument("--cap", default="200Gbps")
     parser.add_argument("--dir", type=Path, help="keep the logs and the store here")
     options = parser.parse_args()
@@ -164,17 +201,25 @@ def main():
         root = options.dir or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         root.mkdir(exist_ok=True)
         cluster = Cluster(root, stack)
-        with cluster.measuring(f"fill the store with {hosts} hosts and {20 * hosts} guests"):
+        with cluster.measuring(f"register {hosts} hosts with {20 * hosts} domains"):
             command = [BIN / "bench-simulated-racks", "certs", cluster.ip, str(options.racks)]
-            simulator = cluster.start("racks", *command, stdout=subprocess.PIPE)
-            if simulator.stdout.readline() != "ready\n":
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            cluster.racks = cluster.start("racks", *command, str(options.pods), **pipes)
+            if cluster.racks.stdout.readline() != "ready\n":
                 raise SystemExit((root / "racks.log").read_text())
-            cluster.wait_until_live(hosts)
-        with cluster.measuring("idle"):
-            time.sleep(20)
-        drain(cluster, racks[:2], options.cap)
-        drain(cluster, racks[2:10], options.cap)
-        fail_over(cluster, racks[10:18], options.cap, hosts)
+            cluster.wait_until_listed(hosts)
+        if "idle" in options.steps:
+            with cluster.measuring("idle"):
+                time.sleep(10)
+        if "lists" in options.steps:
+            time_lists(cluster)
+        pairs = [racks[i : i + 2] for i in range(0, options.racks // 10 - 1, 2)]
+        if "one" in options.steps:
+            drain(cluster, pairs[:1], options.cap)
+        if "many" in options.steps and pairs[2:]:
+            drain(cluster, pairs[2:12], options.cap)
+        if "failover" in options.steps:
+            fail_over(cluster, pairs[1], options.cap, hosts)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
 #include "control/cluster_view.h"
 
-#include "ledger/rules/domains.h"
 #include "ledger/rules/guests.h"
 
 namespace gangway::control {
@@ -103,15 +102,7 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
 bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return inventory.knows(host) && free_memory(host) >= guest.memory_bytes() &&
          !(is_exclusive(guest.group()) &&
-           (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
-         can_run(guest.name(), host);
-}
-
-bool ClusterView::can_run(const std::string& guest, const std::string& host) const {
-  const proto::GuestRecord* record = records.guest(guest);
-  if (record == nullptr || !record->definition().has_libvirt()) return true;
-  return libvirt.judge(record->definition(), host).answer == LibvirtHosts::Verdict::kCan &&
-         ledger::why_it_must_stay(record->definition()).empty();
+           (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty()));
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {

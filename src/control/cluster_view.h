@@ -28,7 +28,7 @@ class ClusterView {
   LeaderTerm term;
   RackLinks racks;
   StoreQuorum quorum{settings.store_members, records, network};
-  LibvirtHosts libvirt{records, term, racks};
+  LibvirtHosts libvirt{records, racks};
   Fencing fencing{records, term, racks, network};
   Inventory inventory{records, term, racks, fencing};
 
@@ -62,8 +62,6 @@ class ClusterView {
 
   uint64_t free_memory(const std::string& host) const;
   bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
-  // False for a domain that must stay, or until `libvirt` has heard that the host could run it.
-  bool can_run(const std::string& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
   bool has_failed_disk(const std::string& host) const;

@@ -100,16 +100,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LibvirtAnswers> {
         while (hold_needs && !request.needs().empty()) co_await sleep(kSlice);
         proto::LibvirtAnswers reply;
-        for (const std::string& host : request.hosts()) {
-          if (hosts_.at(host).away) continue;
-          if (request.list_domains() && libvirt(host).is_mute) continue;
-          proto::LibvirtAnswer& answer = *reply.add_answers();
-          answer.set_host(host);
-          if (complete_answer) complete_answer(request, answer);
-          if (!request.list_domains()) continue;
-          *answer.mutable_inventory() = inventory_of(host);
-          ++libvirt(host).lists;
-        }
+        for (const std::string& host : request.hosts()) co_await answer(request, host, reply);
         co_return reply;
       });
   network.router().on<proto::CountResends>(
@@ -227,6 +218,8 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
   report.set_term(1);
   report.set_hosts_complete(true);
   for (const auto& name : rack.hosts) {
+    if (!std::exchange(hosts_.at(name).has_new_domains, false) && only_moves_change_domains)
+      continue;
     const uint64_t digest = inventory_of(name).digest();
     rack.health_version += std::exchange(hosts_.at(name).reported_inventory, digest) != digest;
   }

@@ -33,6 +33,10 @@ class SimulatedRacks {
     std::vector<proto::Inventory::Fence> fences;
     std::string has_just_lost;  // a UUID, whenever it is asked
     bool is_mute = false;       // it gives no list
+    bool hangs = false;         // on each question about needs
+    Duration lookup{};          // for each need that names a path
+    std::string lacks;          // it fails the needs that contain this, unless that is empty
+    size_t needs = 0;           // that it has been asked about
     size_t lists = 0;           // that it has given
   };
   Task<> add_libvirt(std::string host);
@@ -65,6 +69,7 @@ class SimulatedRacks {
   std::function<bool(const std::string& host)> fails_to_start;  // any guest
   bool hold_needs = false;  // no libvirt says whether it could run a domain
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
+  bool only_moves_change_domains = false;  // and start_domain(); then reports cost far less
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 
@@ -95,6 +100,7 @@ class SimulatedRacks {
     bool slow = false;
     std::optional<Libvirt> libvirt;
     uint64_t reported_inventory = 0;
+    bool has_new_domains = true;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;
     std::unique_ptr<net::Network> network;
@@ -121,6 +127,7 @@ class SimulatedRacks {
   proto::RackReport sync_rack(Rack& rack, const proto::SyncRack& request, net::Connection& caller);
   proto::SurveyReply survey(Rack& rack, const proto::Survey& request);
   proto::Inventory inventory_of(const std::string& host) const;
+  Task<> answer(proto::AskLibvirt question, std::string host, proto::LibvirtAnswers& reply);
   Task<> hand_over_domain(proto::MoveOrder order, proto::Inventory::Domain domain);
   Task<> settle(std::string host);
   void admit(Rack& rack);

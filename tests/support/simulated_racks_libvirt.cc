@@ -22,6 +22,8 @@ proto::GuestDefinition& SimulatedRacks::start_domain(const std::string& host,
                                                      const std::string& name, uint64_t number,
                                                      uint64_t memory) {
   proto::Inventory::Domain& domain = libvirt(host).domains[uuid(number)];
+  hosts_.at(host).has_new_domains = true;
+  if (only_moves_change_domains) racks_.at(hosts_.at(host).rack).residents.push_back(name);
   domain.set_state(proto::Inventory::Domain::ACTIVE);
   proto::GuestDefinition& definition = *domain.mutable_definition();
   definition.set_name(name);
@@ -44,9 +46,35 @@ proto::Inventory SimulatedRacks::inventory_of(const std::string& host) const {
   return inventory;
 }
 
+Task<> SimulatedRacks::answer(proto::AskLibvirt question, std::string host,
+                              proto::LibvirtAnswers& reply) {
+  if (hosts_.at(host).away) co_return;
+  Libvirt& own = libvirt(host);
+  if (question.list_domains() && own.is_mute) co_return;
+  const Time deadline = now() + question.timeout_ms() * 1ms;
+  proto::LibvirtAnswer answer;
+  answer.set_host(host);
+  own.needs += question.needs_size();
+  for (int i = 0; i < question.needs_size(); ++i) {
+    const std::string& need = question.needs(i);
+    while (own.hangs && now() < deadline) co_await sleep(10ms);
+    if (own.lookup > 0s && need.find('/') != need.npos) co_await sleep(own.lookup);
+    if (now() >= deadline) co_return;
+    if (!own.lacks.empty() && need.find(own.lacks) != need.npos)
+      (*answer.mutable_lacks())[i] = "has no " + own.lacks;
+  }
+  if (complete_answer) complete_answer(question, answer);
+  if (question.list_domains()) {
+    *answer.mutable_inventory() = inventory_of(host);
+    ++own.lists;
+  }
+  *reply.add_answers() = std::move(answer);
+}
+
 Task<> SimulatedRacks::hand_over_domain(proto::MoveOrder order, proto::Inventory::Domain domain) {
   const std::string boot_id = hosts_.at(order.destination()).boot_id;
   libvirt(order.destination()).domains[order.uuid()] = domain;
+  hosts_.at(order.destination()).has_new_domains = true;
   ChangeGuest request;
   request.mutable_hand_over()->set_id(order.id());
   request.mutable_hand_over()->set_boot_id(boot_id);
@@ -78,6 +106,7 @@ Task<> SimulatedRacks::settle(std::string host) {
       domain->second.set_state(proto::Inventory::Domain::SHUT_OFF);
     if (domain != domains.end() && verdict == ledger::Verdict::kLost) domains.erase(domain);
     std::erase_if(libvirt(host).fences, [&](auto& fence) { return fence.move() == move.id(); });
+    hosts_.at(host).has_new_domains = true;
     request.mutable_settled()->set_move(move.id());
     co_await change(host, move.guest(), request);
   }

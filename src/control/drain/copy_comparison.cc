@@ -49,7 +49,8 @@ Task<> ask_for(ClusterView& cluster, std::string kind, Digests& digests, Time de
 
 }  // namespace
 
-Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time deadline) {
+Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, const Plan& plan,
+                                    Time deadline) {
   const std::vector<Copy> copies = possible_copies(cluster, plan);
   if (copies.empty()) co_return CopyComparison();
   Digests duplicates, originals;
@@ -77,7 +78,7 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time
           fmt::format("{} has yet to be compared with its copy on {}; repeat the dry run",
                       copy.path(), move.destination());
     } else if (duplicate != original) {
-      cluster.libvirt.rule_out(
+      checks.rule_out(
           move.guest(), move.destination(),
           fmt::format("has another base image or medium at {}, with other content", copy.path()));
       comparison.has_ruled_out = true;

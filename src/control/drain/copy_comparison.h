@@ -12,6 +12,7 @@ struct CopyComparison {
 };
 
 // It waits for no reading: those go on in the background, and a later call finds their results.
-Task<CopyComparison> compare_copies(ClusterView& cluster, const Plan& plan, Time deadline);
+Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, const Plan& plan,
+                                    Time deadline);
 
 }  // namespace gangway::control

@@ -207,7 +207,7 @@ bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host)
          cluster_.racks.live(entry.source) &&
          cluster_.why_held_on_host(entry.name, entry.source).empty() &&
          (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
-         cluster_.can_run(entry.name, host) &&
+         state_.survey.hosts().may_start(entry.name, host) &&
          cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 

@@ -14,8 +14,9 @@ namespace {
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
 constexpr size_t kMaxObstacles = 20;
-// Both count from the dry run's start. `gangway` waits 30 s for a plan.
+// These count from the dry run's start. `gangway` waits 30 s for a plan.
 constexpr Duration kWaitForReadings = 10s;
+constexpr Duration kWaitForHosts = 20s;
 constexpr Duration kWaitForAnswers = 22s;
 constexpr Duration kAskAgain = 250ms;
 
@@ -169,13 +170,43 @@ std::string why_it_stays_down(const proto::GuestRecord& guest) {
   return hosts.empty() ? "" : listed(hosts) + " could not start it; see `gangway events`";
 }
 
+// A plan whose destinations have said that they could run their domains. It waits for a late host
+// only if some domain has no other.
+Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest request,
+                        Time deadline) {
+  HostChecks& checks = survey.hosts();
+  for (;;) {
+    std::erase_if(request.waiting, [&](const PlanRequest::Waiting& waiting) {
+      return cluster.records.guest(waiting.guest) == nullptr;
+    });
+    const uint64_t news = checks.news();
+    Plan plan = co_await make_plan(cluster, survey, request);
+    check_hosts(plan, checks);
+    const bool lacks_hosts = std::ranges::any_of(plan.steps, &Plan::Step::may_fit_later);
+    const auto has_answers = [&] {
+      const bool is_outdated = checks.news() != news;
+      return lacks_hosts && !is_outdated ? !checks.is_asking() : !checks.awaits_prompt_answers();
+    };
+    co_await cluster.term.until(has_answers, deadline - now());
+    for (const Plan::Step& step : plan.steps) {
+      const api::PlannedMove& move = step.move;
+      if (move.destination().empty() || checks.accepts(move.guest(), move.destination())) continue;
+      plan.totals.add_obstacles(fmt::format("{}: {} has not said whether it could run it",
+                                            move.guest(), move.destination()));
+    }
+    if ((checks.news() == news && plan.totals.obstacles().empty()) || now() >= deadline)
+      co_return plan;
+  }
+}
+
 // A plan whose destinations have the same base images as its sources. What is still unknown when
 // the time is up becomes an obstacle.
 Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, PlanRequest request,
                                  Time began) {
-  Plan plan = co_await make_plan(cluster, survey, request);
+  Plan plan = co_await checked_plan(cluster, survey, request, began + kWaitForHosts);
   for (;;) {
-    const CopyComparison copies = co_await compare_copies(cluster, plan, began + kWaitForAnswers);
+    const CopyComparison copies =
+        co_await compare_copies(cluster, survey.hosts(), plan, began + kWaitForAnswers);
     if (copies.undecided.empty() || now() > began + kWaitForReadings || cluster.term.over()) {
       for (const auto& [guest, reason] : copies.undecided)
         plan.totals.add_obstacles(fmt::format("{}: {}", guest, reason));
@@ -185,10 +216,7 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
       co_await sleep(kAskAgain);
       continue;
     }
-    std::erase_if(request.waiting, [&](const PlanRequest::Waiting& waiting) {
-      return cluster.records.guest(waiting.guest) == nullptr;
-    });
-    plan = co_await make_plan(cluster, survey, request);
+    plan = co_await checked_plan(cluster, survey, request, began + kWaitForHosts);
   }
 }
 
@@ -201,7 +229,6 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   Survey survey(cluster);
   TaskGroup questions;
   questions.start(survey.take(drain, cluster.records.guests_in(drain), /*patience=*/INFINITY));
-  questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();

@@ -2,6 +2,7 @@
 
 #include "base/pool.h"
 #include "control/drain/forecast.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -48,7 +49,7 @@ class Planner {
   const Problem& problem() const { return problem_; }
 
   Plan interpret(const placement::Placement& placement) {
-    Plan plan;
+    Plan plan{.permitted = permitted_};
     for (const auto& placed : placement.moves) {
       plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
       candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
@@ -77,6 +78,24 @@ class Planner {
       if (mover.group != placement::kNoGroup) groups.push_back(mover.group);
     }
   };
+
+  // Which of the candidates could run a guest. Most guests of a drain share one.
+  struct Fit : HostChecks::Fit {
+    std::vector<int> avoid;
+  };
+
+  const Fit& fit_of(const proto::GuestDefinition& guest) {
+    if (!guest.has_libvirt()) return fits_anywhere_;
+    const auto [entry, is_new] = fits_.try_emplace(survey_.hosts().key_of(guest));
+    Fit& fit = entry->second;
+    if (!is_new) return fit;
+    fit = {survey_.hosts().fit_of(guest, permitted_)};
+    for (const auto* hosts : {&fit.unable, &fit.unsure}) {
+      for (const std::string& host : *hosts) fit.avoid.push_back(hosts_.find(host));
+    }
+    std::erase(fit.avoid, kNowhere);
+    return fit;
+  }
 
   uint64_t cap_of(const std::string& rack) const {
     uint64_t cap = cluster_.records.cap_within(rack, drain_.cap_bits_per_second());
@@ -186,10 +205,11 @@ class Planner {
 
   bool refuse_domain(const std::string& name) {
     const proto::GuestRecord& guest = *cluster_.records.guest(name);
-    const auto obstacle = cluster_.libvirt.why_none_can_run(guest.definition(), permitted_);
-    if (obstacle.reason.empty()) return false;
-    unfit_.push_back(
-        {.move = refused_move(guest, obstacle.reason), .may_fit_later = obstacle.may_pass});
+    std::string reason = ledger::why_it_must_stay(guest.definition());
+    const Fit& fit = reason.empty() ? fit_of(guest.definition()) : fits_anywhere_;
+    if (reason.empty()) reason = fit.obstacle;
+    if (reason.empty()) return false;
+    unfit_.push_back({.move = refused_move(guest, reason), .may_fit_later = !fit.unsure.empty()});
     return true;
   }
 
@@ -207,12 +227,9 @@ class Planner {
     for (const auto& host : waiting.failed_hosts) {
       if (hosts_.find(host) != kNowhere) mover.failed_on.push_back(hosts_.find(host));
     }
-    Names& unable = unable_.emplace_back();
-    for (size_t i = 0; definition.has_libvirt() && i < permitted_.size(); ++i) {
-      const auto answer = cluster_.libvirt.judge(definition, permitted_[i]).answer;
-      if (answer != LibvirtHosts::Verdict::kCan) mover.avoid.push_back(hosts_.find(permitted_[i]));
-      if (answer == LibvirtHosts::Verdict::kCannot) unable.insert(permitted_[i]);
-    }
+    const Fit& fit = fit_of(definition);
+    unable_.push_back(&fit.unable);
+    mover.avoid.insert(mover.avoid.end(), fit.avoid.begin(), fit.avoid.end());
     std::ranges::sort(mover.avoid);
     if (!drain_.gang().compress()) {
       Content raw = *mover.content;
@@ -253,7 +270,8 @@ class Planner {
     step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
     for (const auto& [host, room] : candidates_) {
-      if (room.free_memory < mover.memory || unable_[number].contains(host)) continue;
+      if (room.free_memory < mover.memory || std::ranges::binary_search(*unable_[number], host))
+        continue;
       if (has(room.groups, mover.group)) {
         crowded_by_group = true;
         continue;
@@ -273,7 +291,7 @@ class Planner {
                                         groups_.name(mover.group)));
     } else {
       step.move.set_refused(fmt::format("no permitted host {}has {} of memory left for it",
-                                        unable_[number].empty() ? "" : "that could run it ",
+                                        unable_[number]->empty() ? "" : "that could run it ",
                                         format_bytes(mover.memory)));
     }
     return step;
@@ -310,7 +328,10 @@ class Planner {
   std::vector<uint64_t> caps_;  // by rack
   absl::flat_hash_map<std::string, Candidate> candidates_;
   std::vector<std::string> permitted_;  // the candidates' names
-  std::vector<Names> unable_;           // by mover: the candidates that cannot run it
+  std::map<NeedAnswers::Key, Fit> fits_;
+  const Fit fits_anywhere_{};
+  std::vector<const std::vector<std::string>*>
+      unable_;  // by mover: the candidates that cannot run it
   uint32_t unsurveyed_ = 0;
 };
 
@@ -323,6 +344,18 @@ api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string
   move.set_memory_bytes(guest.definition().memory_bytes());
   move.set_refused(reason);
   return move;
+}
+
+void check_hosts(const Plan& plan, HostChecks& checks) {
+  checks.begin_plan(plan.permitted);
+  for (const Plan::Step& step : plan.steps) {
+    const api::PlannedMove& move = step.move;
+    if (!move.destination().empty()) {
+      checks.note_placed(move.guest(), move.destination());
+    } else if (!step.pause_unfit) {
+      checks.note_unplaced(move.guest());
+    }
+  }
 }
 
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {

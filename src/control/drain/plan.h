@@ -42,13 +42,17 @@ struct Plan {
     bool may_fit_later = false;  // it is refused only for want of something that may come back
     bool pause_unfit = false;    // it is refused because its host predicts too long a pause
   };
-  std::vector<Step> steps;  // one for each waiting guest, in order
-  api::Plan totals;         // without its moves
+  std::vector<Step> steps;             // one for each waiting guest, in order
+  api::Plan totals;                    // without its moves
+  std::vector<std::string> permitted;  // the hosts that it could have used
 };
 
 // Builds a placement problem from the cluster's current state, and solves it off the loop. Every
 // guest in the request must exist.
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request);
+
+// Has the plan's destinations asked whether they could run their domains.
+void check_hosts(const Plan& plan, HostChecks& checks);
 
 api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string& reason);
 

@@ -63,6 +63,10 @@ std::string awaited_by(const DrainState& state, const LeavingGuest& entry) {
     if (reason.empty() && state.cluster.has_yet_to_settle(entry.name, end))
       reason = end + " is still tidying up after its last move; its log may say why";
   }
+  if (reason.empty() && !entry.destination.empty() &&
+      !state.survey.hosts().accepts(entry.name, entry.destination)) {
+    reason = entry.destination + " has not said whether it could run it";
+  }
   return reason.empty() ? "the next move" : fmt::format("{}: {}", entry.name, reason);
 }
 

@@ -8,42 +8,24 @@ constexpr Duration kSurveyWait = 1s;
 // Hosts that say that they are hashing get this share of the drain's time. Without samples one
 // drain took 89 s in place of 53.
 constexpr double kPatienceForHashing = 0.05;
-// Longer than one question may take. Those about other guests may follow each other without end.
-constexpr Duration kLibvirtWait = 20s;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
-constexpr Duration kAskLibvirtAgain = 30s;  // about a domain that has a destination
-constexpr size_t kWorthCorrecting = 30;     // guests for each destination
+constexpr size_t kWorthCorrecting = 30;  // guests for each destination
 
 }  // namespace
 
 void Replanner::step(DrainState::Followed followed) {
-  if (followed.needs_plan) {
-    state_.invalidate_plan();
-    next_asking_ = now();
-  }
+  const uint64_t news = state_.survey.hosts().news();
+  if (std::exchange(news_of_hosts_, news) != news || followed.needs_plan) state_.invalidate_plan();
   if (followed.needs_survey) next_survey_ = now();
   if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.is_polled()) {
     consider_surveying();
-    consider_asking_libvirt();
     consider_planning();
   }
 }
 
 void Replanner::note_freed_room() {
   if (last_.left_out > 0 || state_.is_planning()) state_.invalidate_plan();
-}
-
-void Replanner::consider_asking_libvirt() {
-  if (std::exchange(libvirt_rounds_, cluster_.libvirt.rounds()) != cluster_.libvirt.rounds())
-    state_.invalidate_plan();
-  if (now() < next_asking_) return;
-  next_asking_ = now() + kLookForRoomAgain;
-  for (const auto& [name, entry] : state_.guests) {
-    if (entry.stage != Stage::kWaiting && entry.stage != Stage::kOrdered) continue;
-    const Duration age = entry.no_place.empty() ? kAskLibvirtAgain : kSurveyAgain;
-    cluster_.libvirt.want(name, std::max(state_.began, now() - age));
-  }
 }
 
 void Replanner::consider_surveying() {
@@ -103,8 +85,7 @@ bool Replanner::is_worth_correcting() const {
 void Replanner::consider_planning() {
   if (is_worth_correcting()) state_.invalidate_plan();
   if (state_.plan != PlanState::kStale || state_.count(Stage::kWaiting) == 0) return;
-  const bool awaits_libvirt = cluster_.libvirt.is_asking() && now() < state_.began + kLibvirtWait;
-  if (now() < next_plan_ || (!has_started() && (awaits_survey() || awaits_libvirt))) return;
+  if (now() < next_plan_ || (!has_started() && awaits_survey())) return;
   state_.plan = PlanState::kMakingStale;  // until plan() has read the state
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();
@@ -127,6 +108,7 @@ Task<> Replanner::plan() {
       state_.record.coordinator_term() == cluster_.term.number()) {
     state_.planned_seconds = to_seconds(now() - state_.began) + plan.totals.seconds();
   }
+  check_hosts(plan, state_.survey.hosts());
   adopt(plan);
   state_.forecast.rebase();
   spdlog::info("planned {} moves in {}: {} to cross in {:.1f} s (drain={})", plan.steps.size(),
@@ -177,6 +159,7 @@ void Replanner::adopt(const Plan& plan) {
       if (entry.destination.empty()) {
         last_.left_out += !pause_unfit;
       } else {
+        if (retries) state_.survey.hosts().ask_again(entry.name, entry.destination);
         state_.use_rack(move.destination_rack());
         state_.sources[cluster_.records.rack_of(entry.source)].queue.push_back(&entry);
       }

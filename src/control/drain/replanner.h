@@ -20,7 +20,6 @@ class Replanner {
   const std::vector<uint64_t>& destination_caps() const { return last_.destination_caps; }
 
  private:
-  void consider_asking_libvirt();
   void consider_surveying();
   Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
   bool is_worth_correcting() const;
@@ -35,8 +34,7 @@ class Replanner {
 
   std::optional<Time> surveying_since_;
   Time next_survey_;
-  Time next_asking_;
-  uint64_t libvirt_rounds_ = 0;  // that the last step knew of
+  uint64_t news_of_hosts_ = 0;  // that the last step knew of
 
   struct LastPlan {
     size_t waiting = 0;  // these two as it began

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/drain/host_checks.h"
 #include "placement/sampling.h"
 
 namespace gangway::control {
@@ -13,6 +13,10 @@ using placement::Sample;
 class Survey {
  public:
   explicit Survey(ClusterView& cluster) : cluster_(cluster) {}
+  Survey(const Survey&) = delete;
+  ~Survey() { hosts_->close(); }
+
+  HostChecks& hosts() const { return *hosts_; }  // which could run the drain's domains
 
   // Samples these guests, then asks the racks that they may enter which samples they have. Whoever
   // does not answer is left out. One at a time.
@@ -50,6 +54,7 @@ class Survey {
   std::vector<Sample> most_common_samples(size_t max) const;
 
   ClusterView& cluster_;
+  const std::shared_ptr<HostChecks> hosts_ = std::make_shared<HostChecks>(cluster_);
   placement::Sampling sampling_;
   bool awaits_hashing_ = false;  // until the take() that needed it ends
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;

@@ -59,8 +59,18 @@ void Budget::leave_room(double bytes, Time end) {
   update_rate();
 }
 
+void Budget::leave_share(double share, Time end) {
+  share_left_ = share;
+  share_left_until_ = end + kWindow;
+  leave_room(0, end);
+}
+
+double Budget::held_share() const {
+  return (outstanding_ + largest_grant() + full_rate_ - rate_) / full_rate_;
+}
+
 void Budget::update_rate() {
-  double room = 0;
+  double room = refilled_ < share_left_until_ ? share_left_ * full_rate_ : 0;
   for (const auto& [end, bytes] : room_left_) room += bytes;
   rate_ = full_rate_ - std::min(room, AskQueue::kMostHeld * full_rate_);
 }
@@ -97,6 +107,7 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
   while (const AskQueue::Ask* ask = tokens_ >= 0 ? queue_.next(rate_) : nullptr) {
     const Grant next{ask->id, std::min(ask->bytes, largest_grant())};
     if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
+    if (most_held_share_ && held_share() > *most_held_share_) break;
     queue_.take(*ask, next.bytes, rate_);
     tokens_ -= next.bytes;
     outstanding_ += next.bytes;

@@ -29,6 +29,11 @@ class Budget {
   // Leaves room for bytes that may cross until then, and that nobody will release. It leaves no
   // more than can be held at once.
   void leave_room(double bytes, Time end);
+  void leave_share(double share, Time end);  // of whatever the cap may be; only once
+  // The share of a second's bytes that is granted and not released, or that room is left for, after
+  // one more grant. No grant takes that beyond the limit.
+  double held_share() const;
+  void limit_held_share(std::optional<double> limit) { most_held_share_ = limit; }
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0,
@@ -64,6 +69,9 @@ class Budget {
   double full_rate_ = 0;
   double rate_ = 0;                   // less the room that is left
   std::map<Time, double> room_left_;  // bytes, each until that time
+  double share_left_ = 0;
+  Time share_left_until_{};
+  std::optional<double> most_held_share_;
   double tokens_ = 0;
   Time refilled_{};
   double idle_share_ = 1;  // a moving average

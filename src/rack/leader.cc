@@ -35,7 +35,7 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
                std::optional<Time> vacant_since, proto::RackView inherited)
     : name_(network.identity().name),
       term_(elected.term()),
-      uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since)),
+      uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since, elected.holds())),
       view_(std::move(inherited)),
       coordinator_term_(elected.coordinator_term()) {
   view_.clear_cap_bits_per_second();

@@ -18,7 +18,7 @@ constexpr uint64_t kGrantFee = 400;
 }  // namespace
 
 Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
-               std::optional<Time> vacant_since)
+               std::optional<Time> vacant_since, const proto::HoldsRecord& inherited)
     : network_(network),
       ledger_(ledger),
       term_(term),
@@ -28,8 +28,8 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
   for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
   if (!vacant_since) return;
   // A host that is cut off tells nobody what waits in its sockets, but its grants expire.
-  for (Budget& budget : budgets_)
-    budget.leave_room(std::numeric_limits<double>::infinity(), begins_ + grant_lifetime_);
+  const double held = inherited.is_little() ? HoldPromise::kLittle : AskQueue::kMostHeld;
+  for (Budget& budget : budgets_) budget.leave_share(held, begins_ + grant_lifetime_);
 }
 
 Task<> Uplink::run() {
@@ -41,17 +41,24 @@ Task<> Uplink::run() {
     const Time asked = now();
     recheck_wanted_ = false;
     unanswered_since_ = unanswered_since_.value_or(asked);
+    const uint64_t sequence = promise_.wanted().sequence();
+    confirm.clear_holds();
+    if (!promise_.is_stored()) *confirm.mutable_holds() = promise_.wanted();
     try {
-      if ((co_await ledger_.elect_leader(confirm, kConfirmationLasts)).term() != term_) break;
+      const proto::Leader confirmed = co_await ledger_.elect_leader(confirm, kConfirmationLasts);
+      if (confirmed.term() != term_) break;
+      promise_.note_stored(confirmed.holds());
       confirmed_until_ = asked + kConfirmationLasts;
       unanswered_since_.reset();
       changed_.notify();
     } catch (const Error&) {
       recheck_wanted_ = true;
     }
-    co_await sleep(asked + (recheck_wanted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy) - now());
+    const auto has_news = [&] { return promise_.wanted().sequence() != sequence; };
+    co_await confirmation_wanted_.until(
+        has_news, asked + (recheck_wanted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy));
     const auto wanted = [&] {
-      return busy_ || recheck_wanted_ || stopped_ || !waiters_[kOut].empty() ||
+      return busy_ || has_news() || recheck_wanted_ || stopped_ || !waiters_[kOut].empty() ||
              !waiters_[kIn].empty();
     };
     co_await confirmation_wanted_.until(wanted, asked + kConfirmWhenIdle);
@@ -85,8 +92,16 @@ void Uplink::recheck_leadership() {
   confirmation_wanted_.notify();
 }
 
+void Uplink::review_promise() {
+  promise_.review(std::max(budgets_[kOut].held_share(), budgets_[kIn].held_share()), now());
+  if (!promise_.is_stored()) confirmation_wanted_.notify();
+  for (Budget& budget : budgets_)
+    budget.limit_held_share(promise_.binds() ? std::optional(HoldPromise::kLittle) : std::nullopt);
+}
+
 Task<> Uplink::serve_budgets() {
   while (!stopped_) {
+    review_promise();
     const Time instant = now();
     Time next = instant < begins_ ? begins_ : Time::max();
     if (instant >= begins_ && instant < confirmed_until_) {
@@ -100,6 +115,7 @@ Task<> Uplink::serve_budgets() {
         next = std::min(next, budgets_[direction].next_chance(instant));
       }
     }
+    review_promise();
     co_await changed_.wait(next);
   }
 }

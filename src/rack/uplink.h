@@ -4,6 +4,7 @@
 
 #include "ledger/client/client.h"
 #include "rack/budget.h"
+#include "rack/hold_promise.h"
 #include "rack/host_shares.h"
 #include "rack/other_leaders.h"
 #include "rack/strangers.h"
@@ -18,9 +19,10 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   enum Direction { kOut, kIn };
   static constexpr Duration kConfirmationLasts = 1200ms;
 
-  // No earlier leader, if there was one, has been confirmed since `vacant_since`.
+  // No earlier leader, if there was one, has been confirmed since `vacant_since`. `inherited` is
+  // the last one's promise.
   Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
-         std::optional<Time> vacant_since);
+         std::optional<Time> vacant_since, const proto::HoldsRecord& inherited = {});
   // Returns once another host has been made leader.
   Task<> run();
   void stop();
@@ -69,6 +71,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
     CondVar granted;
   };
 
+  void review_promise();
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0, std::string rack = "");
@@ -103,6 +106,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   bool recheck_wanted_ = false;
   bool stopped_ = false;
   CondVar confirmation_wanted_;
+  HoldPromise promise_;
 
   std::array<Budget, 2> budgets_;
   std::array<std::map<Budget::AskId, Waiter*>, 2> waiters_;

@@ -157,6 +157,8 @@ proto::Leader MemoryLedger::elect_leader(const proto::ElectLeader& request,
   const bool challenging = request.action() == proto::ElectLeader::GIVE_NOTICE;
   if (challenging && takeover_notice == 0) takeover_notice = ++last_takeover_notice_;
   proto::Leader reply = leader;
+  if (request.has_holds() && stores_holds)
+    *reply.mutable_holds() = holds[caller.rack] = request.holds();
   reply.set_takeover_notice(challenging ? takeover_notice : std::exchange(takeover_notice, 0));
   return reply;
 }

@@ -23,6 +23,8 @@ class MemoryLedger {
   std::map<std::string, proto::HostRecord> hosts;
   std::map<std::string, proto::Leader> leaders;     // by rack
   std::map<std::string, int64_t> takeover_notices;  // likewise; 0 if none stands
+  std::map<std::string, proto::HoldsRecord> holds;  // likewise
+  bool stores_holds = true;
   std::set<std::string> open_gangs;
   std::map<std::string, proto::Gang> gangs;  // the terms of those
   std::set<std::string> denied_keys;         // to these hosts

@@ -46,6 +46,7 @@ class Ledger {
   Table<proto::PowerRecord> power{cache, "power"};                           // by host
   Table<proto::LeaderRecord> leaders{cache, "leads"};                        // by rack
   Table<proto::TakeoverNoticeRecord> takeover_notices{cache, "challenges"};  // likewise
+  Table<proto::HoldsRecord> holds{cache, "holds"};                           // likewise
   Table<proto::DrainRecord> drains{cache, "drains"};
   Table<proto::RetiredDrain> retired{cache, "retired"};
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host

@@ -390,6 +390,28 @@ TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
   });
 }
 
+TEST_F(ServiceTest, OnlyALeadersLatestPromiseCountsAndOnlyForItsTerm) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto promise = [&](Client* host, int64_t term, uint64_t sequence, bool is_little) {
+      ElectLeader request;
+      request.set_action(ElectLeader::CONFIRM);
+      request.set_term(term);
+      request.mutable_holds()->set_sequence(sequence);
+      request.mutable_holds()->set_is_little(is_little);
+      return settle([=] { return host->elect_leader(request); });
+    };
+    proto::Leader leader = co_await elect_leader(source_, ElectLeader::TAKE, 0);
+    co_await promise(source_, leader.term(), 2, false);
+    co_await promise(destination_, leader.term(), 3, true);  // which does not lead
+    EXPECT_EQ((co_await promise(source_, leader.term(), 1, true)).holds().sequence(), 2);
+    EXPECT_TRUE((co_await promise(source_, leader.term(), 3, true)).holds().is_little());
+    leader = co_await elect_leader(destination_, ElectLeader::TAKE, leader.term());
+    leader = co_await elect_leader(source_, ElectLeader::TAKE, leader.term());
+    EXPECT_FALSE(leader.holds().is_little());
+  });
+}
+
 TEST_F(ServiceTest, ATakeoverNoticeStandsOnlyUntilTheLeaderIsConfirmed) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -169,6 +169,31 @@ TEST_F(UplinkTest, NewLeaderLeavesRoomForAllThatTheOldOneGrantedToStuckSenders) 
   EXPECT_LE(8 * bytes, kCap);
 }
 
+TEST_F(UplinkTest, LeaderHoldsLittleUntilTheLedgerHasTheWithdrawalOfThatPromise) {
+  constexpr uint64_t kCap = 100 * kOneGrantASecond;
+  start();
+  uplink_->set_cap(kCap, true);
+  run_until([&] { return members_.ledger.holds["a"].is_little(); });
+  members_.ledger.stores_holds = false;
+  std::vector<std::shared_ptr<std::optional<uint64_t>>> stuck;
+  for (int host = 0; host < 6; ++host) {
+    const net::ConnectionPtr sender = connect(fmt::format("a1{}", host));
+    for (int i = 0; i < 6; ++i) stuck.push_back(ask(sender));
+  }
+  result_of(sleep(500ms));  // twice what the cap needs for them all
+  EXPECT_LE(
+      8 * kGrant * std::ranges::count_if(stuck, [](auto& answer) { return answer->has_value(); }),
+      HoldPromise::kLittle * kCap);
+
+  Uplink successor(leader_, members_.client_of(leader_), 2, now(), members_.ledger.holds["a"]);
+  successor.set_cap(kCap, true);
+  EXPECT_EQ(successor.budget(Uplink::kOut).bytes_per_second(), (1 - HoldPromise::kLittle) * rate());
+
+  members_.ledger.stores_holds = true;
+  for (const auto& answer : stuck) await(answer);
+  EXPECT_FALSE(members_.ledger.holds["a"].is_little());
+}
+
 TEST_F(UplinkTest, RenewalTakesRoomOnlyIfThisLeaderNoLongerCountsTheGrant) {
   start();
   uplink_->set_cap(100 * kOneGrantASecond, true);

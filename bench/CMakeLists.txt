@@ -11,6 +11,9 @@ set_tests_properties(index_grants_each_name_once PROPERTIES LABELS long)
 add_executable(bench-hash-and-compress limits/hash_and_compress.cc)
 target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)
 
+add_executable(bench-calls EXCLUDE_FROM_ALL limits/calls.cc)
+target_link_libraries(bench-calls gangway_ca jemalloc)
+
 add_executable(bench-own-or-library EXCLUDE_FROM_ALL limits/own_or_library.cc)
 target_link_libraries(bench-own-or-library gangway_base)
 

@@ -93,17 +93,18 @@ Task<proto::GuestSurvey> describe(guest::LocalGuest& local_guest, const proto::S
 }
 
 // It reads none of the guest's memory unless the pause would have to.
-Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::FullReads& full_reads,
-                      Time hurry_from, proto::GuestSurvey& found) {
+Task<> forecast_pause(guest::LocalGuest& local_guest, const proto::Survey& request,
+                      move::FullReads& full_reads, Time hurry_from, proto::GuestSurvey& found) {
   if (local_guest.is_leaving()) co_return;
   const Semaphore::Permit permit = co_await local_guest.lock();
-  guest::MemoryVerifier verifier(local_guest,
-                                 verify_full ? guest::Doubt("--verify full") : std::nullopt);
+  guest::MemoryVerifier verifier(
+      local_guest, request.verify_full() ? guest::Doubt("--verify full") : std::nullopt);
   co_await verifier.inspect(Priority::kNormal);
   move::PauseForecast forecast;
   if (verifier.doubt()) {
     forecast = co_await move::PauseForecast::make(local_guest, verifier, full_reads, hurry_from);
   }
+  co_await forecast.add_devices(local_guest, request.cap_bits_per_second() / 8.0);
   found.set_pause_us(to_microseconds(forecast.shortest));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
   found.set_suggested_pause_us(
@@ -147,8 +148,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   const Time hurry_from = std::min(now(), deadline) + kMaxTiming;
   for (auto& [local_guest, found] : described) {
     if (!request.continued()) {
-      co_await try_await(
-          forecast_pause(*local_guest, request.verify_full(), full_reads, hurry_from, found));
+      co_await try_await(forecast_pause(*local_guest, request, full_reads, hurry_from, found));
     }
     *reply.add_guests() = std::move(found);
   }

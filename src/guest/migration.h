@@ -19,11 +19,24 @@
 
 namespace gangway::guest {
 
+// Beyond the first part, a state is a display's pixels, of which the guest has a copy in its
+// memory.
+constexpr uint64_t max_device_state_bytes(uint64_t memory_bytes) {
+  return 128 * kMiB + std::min<uint64_t>(memory_bytes, kGiB);
+}
+
 // The source's side of an instance's moves. The defaults suit a guest that stops when it is told
 // to, and whose destination needs only its definition.
 class Departure {
  public:
   virtual ~Departure() = default;
+
+  // What its device state would have now beyond the usual few hundred KB. It may overlap any call.
+  struct LargeState {
+    uint64_t bytes = 0;
+    uint64_t compressed_bytes = 0;
+  };
+  virtual LargeState estimate_large_state() const { return {}; }
 
   // Starts a move, and returns what the destination needs in order to start its instance.
   virtual std::string begin() { return ""; }

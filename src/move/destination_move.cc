@@ -6,7 +6,6 @@
 #include "move/loading.h"
 #include "move/pause_note.h"
 #include "move/phase.h"
-#include "page/compression.h"
 #include "transfer/wire.h"
 #include "vault/unwritten.h"
 
@@ -18,7 +17,6 @@ using net::Call;
 using transfer::move_of;
 
 constexpr Duration kLivenessInterval = 100ms;
-constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
 
 // For a move that has ended. Its source may have frozen, while other moves wait for the pages that
 // were claimed for it. But the pages of a move that was only cancelled are worth waiting for.
@@ -70,6 +68,13 @@ void DestinationMove::route(net::Router& router) {
   route(&DestinationMove::take_read_turn);
   route(&DestinationMove::check_in_pause);
   route(&DestinationMove::cancel_switchover);
+  router.on<proto::StatePiece>(Allow::kHosts, [](auto& piece, Call& call) -> Task<proto::Done> {
+    const auto receiver = move_of<DestinationMove>(call);
+    if (receiver->phase_ != Phase::kChecked)
+      throw Error(Error::kInvalid, "a StatePiece arrived in the wrong phase of the move");
+    co_await receiver->state_.add(piece, call.payload);
+    co_return proto::Done();
+  });
   router.on<proto::Finalize>(Allow::kHosts, [](auto& root, Call& call) -> Task<proto::Finalized> {
     const auto receiver = move_of<DestinationMove>(call);
     co_return co_await receiver->finalize(root, call.payload);
@@ -230,6 +235,7 @@ Task<proto::Verification> DestinationMove::check_in_pause(const proto::Pausing&)
   if (phase_ != Phase::kPrecopy || preparing_)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
+  state_.clear();
   check_began_ = now();
   cpu_lifted_.emplace();
   const auto error = co_await try_await(verifier_.check_before_loading());
@@ -262,8 +268,7 @@ Task<proto::SwitchoverCancelled> DestinationMove::cancel_switchover(
 
 Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,
                                                  Buffer packed_state) {
-  if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken() ||
-      final_message.device_state_bytes() > kMaxDeviceStateBytes) {
+  if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken()) {
     throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
   if (sink_.has_failed()) throw Error(Error::kFailed, "the guest's new instance has died");
@@ -272,8 +277,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   const Time began = now(), sent_at(final_message.sent_at_ns() * 1ns);
   root_sent_ = final_message.sent_at_ns() > 0 ? std::clamp(sent_at, check_began_, began) : began;
   PauseNote{handover_.move(), root_sent_}.write(directory_);
-  const std::string device_state(
-      as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
+  const std::string device_state = co_await state_.finish(final_message, std::move(packed_state));
   proto::Image image;
   TaskGroup both;
   both.start([&]() -> Task<> { image = co_await finish_image(device_state); });
@@ -295,13 +299,14 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
 }
 
 // The image then outlives this daemon, although no disk has been waited for.
-Task<proto::Image> DestinationMove::finish_image(std::string device_state) {
+Task<proto::Image> DestinationMove::finish_image(const std::string& device_state) {
   proto::Image image;
   if (!has_image_) {
-    image.set_device_state_digest(vault::digest_of(device_state));
+    const auto hash = [&] { return vault::digest_of(device_state); };
+    image.set_device_state_digest(co_await compute().run(hash, Priority::kUrgent));
     co_return image;
   }
-  image = co_await image_.finish(std::move(device_state));
+  image = co_await image_.finish(device_state);
   const auto frames = image_.unwritten();
   co_await blocking().run([&] { vault::save_unwritten(directory_, frames); }, Priority::kUrgent);
   co_return image;

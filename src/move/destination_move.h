@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/cpu_limiter.h"
+#include "move/device_state.h"
 #include "move/guest_pages.h"
 #include "move/host.h"
 #include "move/verification.h"
@@ -55,7 +56,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::Verification> check_in_pause(const proto::Pausing&);
   Task<proto::SwitchoverCancelled> cancel_switchover(const proto::CancelSwitchover&);
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
-  Task<proto::Image> finish_image(std::string device_state);
+  Task<proto::Image> finish_image(const std::string& device_state);
   Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
 
   Host& host_;
@@ -70,6 +71,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   transfer::PageReceiver pages_;
   replication::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
+  ArrivingState state_{guest::max_device_state_bytes(guest_->bytes())};
   CondVar changed_;
 
   TaskGroup populating_;  // the guest's memory

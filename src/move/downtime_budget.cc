@@ -35,7 +35,8 @@ Duration DowntimeBudget::handover_reserve() const {
 bool DowntimeBudget::handover_fits() const { return handover_ <= handover_reserve(); }
 
 Duration DowntimeBudget::final_allowance() const {
-  return scaled(available() - handover_reserve(), trust_ / kPredictionError);
+  const Duration all = available() - handover_reserve();
+  return scaled(std::max(all - devices_, all / 4), trust_ / kPredictionError);
 }
 
 Time DowntimeBudget::cancel_at(Time paused_at) const {

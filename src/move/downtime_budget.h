@@ -21,6 +21,7 @@ class DowntimeBudget {
   // How long the handover is expected to take: mostly one transaction of the store.
   void expect_handover(Duration handover) { handover_ = handover; }
   bool handover_fits() const;
+  void expect_devices(Duration devices) { devices_ = devices; }  // as in PauseForecast
 
   // The most that the final pages may be predicted to take. So may reading memory, beside them.
   Duration final_allowance() const;
@@ -43,6 +44,7 @@ class DowntimeBudget {
   const Duration limit_;
   Duration quiet_stops_{};
   Duration handover_{};
+  Duration devices_{};
   double trust_ = 1;  // in the prediction of the final pages' time
 };
 

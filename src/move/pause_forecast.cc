@@ -17,6 +17,8 @@ constexpr size_t kMeasurements = 3;  // one alone has been off by three times
 constexpr double kCostOfSplitPages = 1.25;
 constexpr Duration kRestOfPause = 40ms;
 constexpr Duration kMaxWaitForTurn = 1s;
+// To save, hash and load a device state, apart from the network (journal/device-state.md).
+constexpr double kDeviceBytesPerSecond = 200e6;
 
 // It reads as a pause does: alone on the host, if it can.
 Task<double> measure_full_read(guest::LocalGuest& guest, FullReads& full_reads, Time hurry_from) {
@@ -52,6 +54,17 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
   forecast.shortest = reading + kRestOfPause;
   forecast.min_limit += std::max(DowntimeBudget::min_limit_for(reading), slow.limit);
   co_return forecast;
+}
+
+Task<> PauseForecast::add_devices(guest::LocalGuest& guest, double cap_bytes_per_second) {
+  const auto state =
+      co_await blocking().run([&] { return guest.vmm().departure().estimate_large_state(); });
+  device_bytes = state.bytes;
+  devices = from_seconds(state.bytes / kDeviceBytesPerSecond);
+  if (cap_bytes_per_second > 0)
+    devices += from_seconds(state.compressed_bytes / cap_bytes_per_second);
+  shortest += devices;
+  min_limit += DowntimeBudget::min_limit_for(devices);
 }
 
 }  // namespace gangway::move

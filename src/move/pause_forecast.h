@@ -13,6 +13,8 @@ struct PauseForecast {
   // that will read all of it, it takes the median of a few, unless `hurry_from` has passed.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
                                   FullReads& full_reads, Time hurry_from = Time::max());
+  // Adds the time for a device state that is unusually large. A cap of 0 is unknown.
+  Task<> add_devices(guest::LocalGuest& guest, double cap_bytes_per_second);
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);
@@ -21,6 +23,8 @@ struct PauseForecast {
   static constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
 
   double read_bytes_per_second = INFINITY;
+  uint64_t device_bytes = 0;  // of such a state
+  Duration devices{};
   Duration shortest = kFastestHandover;
   Duration min_limit = kFastestHandover;  // under a lower limit, no move is worth beginning
 };

@@ -195,13 +195,17 @@ Task<> SourceMove::refuse_if_unmovable() {
 }
 
 Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
-  const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, host_.full_reads);
+  auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, host_.full_reads);
+  co_await forecast.add_devices(*guest_, 0);  // the plan has counted the time at the cap
+  opened_->budget.expect_devices(forecast.devices);
   if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
   const Duration suggested = DowntimeBudget::suggest_limit(forecast.shortest);
   stats_.set_suggested_pause_us(to_microseconds(suggested));
-  const std::string cause = opened_->verifier.doubt() ? ", since all its memory must be read (" +
-                                                            *opened_->verifier.doubt() + ")"
-                                                      : "";
+  std::string cause = opened_->verifier.doubt() ? ", since all its memory must be read (" +
+                                                      *opened_->verifier.doubt() + ")"
+                                                : "";
+  if (forecast.device_bytes > 0)
+    cause += fmt::format(", with {} of its displays' pixels", format_bytes(forecast.device_bytes));
   const Error error(
       Error::kFailed,
       "its pause would take at least {}{}, too long for a limit of {}; --max-pause {}ms would do",
@@ -285,7 +289,7 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover) {
   opened_->departing.note_saved();
-  auto final_message = co_await switchover.make_finalize();
+  auto final_message = switchover.make_finalize();
   if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
   if (before_root) co_await before_root();
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();

@@ -1,6 +1,6 @@
 #include "move/switchover.h"
 
-#include "page/compression.h"
+#include "move/device_state.h"
 
 namespace gangway::move {
 
@@ -24,7 +24,7 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
   // The devices may go on once they are saved, so no page may be read after that.
   if (phase_ == Phase::kCopied && !failure_ && now() < deadline) {
-    failure_ = co_await try_await(save_device_state());
+    failure_ = co_await try_await(save_device_state(deadline));
   }
 
   if (phase_ != Phase::kCopied || now() >= deadline) {
@@ -62,13 +62,18 @@ Task<> Switchover::check_destination(Time deadline) {
   stats_.set_destination_read_us(elapsed_us());
 }
 
-Task<> Switchover::save_device_state() {
-  const auto save = [&] {
-    device_state_ = guest_.vmm().departure().save_device_state();
-    packed_state_ = page::compress(Buffer::copy_of(as_bytes(device_state_)), page::Effort::kCore);
-  };
+Task<> Switchover::save_device_state(Time deadline) {
+  const auto save = [&] { device_state_ = guest_.vmm().departure().save_device_state(); };
   co_await blocking().run(save, Priority::kUrgent);
   stats_.set_state_saved_us(elapsed_us());
+  TaskGroup both;
+  both.start([&]() -> Task<> {
+    packed_state_ = co_await send_device_state(destination_, device_state_, deadline);
+  });
+  both.start([&]() -> Task<> {
+    root_ = co_await guest_.table().root(as_bytes(device_state_), Priority::kUrgent);
+  });
+  co_await both.join();
 }
 
 // The last scan says which pages to send first. Only the verifier says that none is left.
@@ -107,16 +112,14 @@ Task<> Switchover::send_due_pages() {
   while (co_await pages_.send(still_paused) > 0) co_await pages_.all_accepted();
 }
 
-Task<net::WithPayload<proto::Finalize>> Switchover::make_finalize() {
+net::WithPayload<proto::Finalize> Switchover::make_finalize() {
   GANGWAY_CHECK(phase_ == Phase::kCopied && !failure_);
-  const page::Digest root =
-      co_await guest_.table().root(as_bytes(device_state_), Priority::kUrgent);
   net::WithPayload<proto::Finalize> final_message{.payload = packed_state_};
-  final_message.body.set_root(std::string(as_text(root.bytes)));
+  final_message.body.set_root(std::string(as_text(root_.bytes)));
   final_message.body.set_device_state_bytes(device_state_.size());
   pages_.counts().set_with_device_state(guest_.vmm().departure().pages_in_device_state());
   stats_.set_root_sent_us(elapsed_us());
-  co_return final_message;
+  return final_message;
 }
 
 }  // namespace gangway::move

@@ -26,8 +26,7 @@ class Switchover {
   // cancelled; otherwise zero.
   Duration slow_read() const { return slow_read_; }
 
-  Task<net::WithPayload<proto::Finalize>>
-  make_finalize();  // once stop_and_copy() has returned true
+  net::WithPayload<proto::Finalize> make_finalize();  // once stop_and_copy() has returned true
 
   const proto::PauseStats& stats() const { return stats_; }  // as far as it has come
 
@@ -38,7 +37,7 @@ class Switchover {
   Task<> send_final_pages();
   Task<> send_due_pages();
   Task<> cancel_at_destination(Duration limit);
-  Task<> save_device_state();
+  Task<> save_device_state(Time deadline);
   uint64_t elapsed_us() const { return to_microseconds(now() - began_); }
 
   guest::LocalGuest& guest_;
@@ -54,7 +53,8 @@ class Switchover {
   Duration slow_read_{};  // until it ended or was cancelled
   bool pages_were_late_ = true;
   std::string device_state_;
-  Buffer packed_state_;
+  Buffer packed_state_;  // its first piece
+  page::Digest root_{};
   proto::PauseStats stats_;
 };
 

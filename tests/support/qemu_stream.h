@@ -13,7 +13,8 @@ class QemuStream {
   static constexpr uint64_t kMemoryBytes = 64 * kMiB;  // of "pc.ram"; "pc.bios" has two pages
 
   QemuStream& header() {
-    return text("QEVM").number(3, 4).number(7, 1).number(10, 4).text("pc-q35-7.2");
+    text("QEVM").number(3, 4);
+    return is_old ? *this : number(7, 1).number(10, 4).text("pc-q35-7.2");
   }
   QemuStream& command(int command, std::string_view data = "") {
     return number(8, 1).number(command, 2).number(data.size(), 2).text(data);
@@ -27,7 +28,8 @@ class QemuStream {
   }
   QemuStream& part() { return number(2, 1).number(2, 4); }
   QemuStream& end() { return number(3, 1).number(2, 4); }
-  QemuStream& close() { return number(0x10, 8).number(0x7e, 1).number(2, 4); }
+  QemuStream& close() { return number(0x10, 8).footer(2); }
+  QemuStream& footer(int id) { return is_old ? *this : number(0x7e, 1).number(id, 4); }
   // An empty name stands for the block of the page before.
   QemuStream& page(std::string_view block, uint64_t page, char fill) {
     number(page * kPageSize | (fill != 0 ? 0x8 : 0x2) | (block.empty() ? 0x20 : 0), 8);
@@ -35,7 +37,8 @@ class QemuStream {
     return text(std::string(fill != 0 ? kPageSize : 1, fill));
   }
   QemuStream& devices(std::string_view description = R"({"devices": []})") {
-    number(4, 1).number(3, 4).name("timer").number(0, 8).text("}").number(0x7e, 1).number(3, 4);
+    number(4, 1).number(3, 4).name("timer").number(0, 8).text("}").footer(3);
+    if (description.empty()) return number(0, 1);
     return number(0, 1).number(6, 1).number(description.size(), 4).text(description);
   }
 
@@ -58,6 +61,7 @@ class QemuStream {
     return stream.end().page("", 7, 'd').page("pc.bios", 0, 'e').close().devices().bytes;
   }
 
+  bool is_old = false;  // as a machine type up to 2.3
   std::string bytes;
 };
 

@@ -122,6 +122,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in);
     request.set_continued(continued);
+    request.set_cap_bits_per_second(cluster_.records.cap_within(rack, drain.cap_bits_per_second()));
     request.set_verify_full(drain.gang().verify_full() ||
                             !cluster_.ledger.broken_promises.all().empty());
     sign_for(cluster_.records, rack, request);

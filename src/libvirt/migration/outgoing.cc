@@ -10,6 +10,7 @@
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
+#include "libvirt/qemu/display.h"
 #include "libvirt/storage/owners.h"
 #include "proto/domain_move.pb.h"
 
@@ -38,9 +39,15 @@ std::string without_line(std::string xml, std::string_view element) {
 // The balloon's size may change at any time, and travels in the device state.
 std::string hardware_of(const std::string& xml) { return without_line(xml, "<currentMemory"); }
 
-// These machines have few devices. Their state is 18 KB or more, and any other's 76 KB or more.
+// These machines have few devices, or do not describe them. Their state is 18 KB or more, and any
+// other's 76 KB or more.
 bool has_small_state(const std::string& xml) {
-  return absl::StrContains(xml, "machine='microvm") || absl::StrContains(xml, "machine='isapc");
+  constexpr const char* kMachines[] = {
+      "microvm",        "isapc",         "pc-i440fx-1.",      "pc-i440fx-2.0",
+      "pc-i440fx-2.1'", "pc-i440fx-2.2", "pc-i440fx-rhel7.0", "pc-i440fx-rhel7.1"};
+  return std::ranges::any_of(kMachines, [&](const char* machine) {
+    return absl::StrContains(xml, fmt::format("machine='{}", machine));
+  });
 }
 
 // Ends a job in which nothing was done, by closing its connection. Confirm would undo a
@@ -93,6 +100,10 @@ std::shared_ptr<Job> Outgoing::begin_job(const More&... more) {
     if (const std::string job = lasting_job_of(name_); job != "migration out") refuse_for(job);
     throw;
   }
+}
+
+Outgoing::LargeState Outgoing::estimate_large_state() const {
+  return measure_displays(memory_.process());
 }
 
 std::string Outgoing::begin() {

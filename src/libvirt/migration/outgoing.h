@@ -24,6 +24,7 @@ class Outgoing final : public guest::Departure {
   Outgoing(std::string uri, const proto::LibvirtDomain& domain, const guest::ProcessMemory& memory,
            DomainMemory& with_annex, Path directory, const ImageLinks& images);
 
+  LargeState estimate_large_state() const override;
   std::string begin() override;
   void accept(std::string_view answer) override;
   std::optional<Duration> quiet_stop() override;

@@ -146,11 +146,14 @@ void StateSaver::read_to_end() {
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {
         hold_qemu();
         written_when_released = socket_->bytes_written();
+        if (filter_.is_of_old_machine()) socket_->send(kLoaded);  // so that QEMU shows the end
       }
-      if (filter_.stage() != Stage::kComplete) continue;
-      was_held_ = written_when_released < socket_->bytes_written();
-      socket_->send(kLoaded);
+      if (written_when_released && !was_held_)
+        was_held_ = written_when_released < socket_->bytes_written();
+      if (filter_.stage() == Stage::kComplete && !filter_.is_of_old_machine())
+        socket_->send(kLoaded);
     }
+    filter_.note_end();
   } catch (const Error&) {
     interrupt();
     publish_progress(/*has_ended=*/true);

@@ -56,7 +56,7 @@ size_t DomainMemory::refer_to_annex(proto::DomainState& state,
     reference.set_offset(rest.size());
     reference.set_page(found->second);
   }
-  state.set_stream(rest.append(stream.substr(done)));
+  state.mutable_stream()->replace(0, done, rest);  // in place, since the devices may be large
   return offsets.size() - state.references_size();
 }
 
@@ -73,7 +73,8 @@ std::string DomainMemory::whole_stream(const proto::DomainState& state) const {
     stream += as_text(page::page_at(annex.span(), reference.page()));
     done = reference.offset();
   }
-  return stream += rest.substr(done);
+  stream += rest.substr(done);
+  return stream;
 }
 
 size_t DomainMemory::count_leading_large(std::span<const PageNumber> pages) const {

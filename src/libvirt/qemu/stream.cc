@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/names.h"
+#include "guest/migration.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -34,9 +35,8 @@ enum RamFlag : uint64_t {
 };
 constexpr uint32_t kRamVersion = 4;
 
-constexpr size_t kMaxHeaderBytes = 256 * kKiB;
+constexpr size_t kMaxHeaderBytes = kMiB;
 constexpr size_t kMaxBlocks = 1024;
-constexpr size_t kMaxDevicesBytes = 16 * kMiB;
 
 constexpr uint64_t kPagesInShortRound = 2048;  // about 3 ms
 constexpr double kProgress = 0.8;              // of the pages of the round before
@@ -123,20 +123,19 @@ bool StreamFilter::read_record(Cursor& in) {
       return read_magic(in);
     case Next::kSection:
       return read_section_header(in);
-    case Next::kRamRecord:
-      return read_ram_record(in);
     default:
-      return read_footer(in);
+      return read_ram_record(in);
   }
 }
 
 bool StreamFilter::read_magic(Cursor& in) {
   const uint64_t magic = in.number(8);
   if (in.is_whole() && magic != kMagicAndVersion) throw garbled("it begins with {:016x}", magic);
-  const uint64_t section = in.number(1);
-  if (in.is_whole() && section != kConfiguration) throw garbled("it names no machine type");
-  in.take(in.number(4));
-  if (!in.is_whole()) return false;
+  Cursor ahead = in;
+  const bool has_type = ahead.number(1) == kConfiguration;
+  if (has_type) in.take(5 + ahead.number(4));
+  if (!ahead.is_whole() || !in.is_whole()) return false;
+  is_of_old_machine_ = !has_type;
   header_ = in.record();
   next_ = Next::kSection;
   return true;
@@ -163,6 +162,8 @@ bool StreamFilter::read_section_start(Cursor& in) {
   in.number(4);  // which instance of the device
   const uint64_t version = in.number(4);
   if (!in.is_whole()) return false;
+  if (name.ends_with("virtio-mem-device-early") && in.record()[0] == kFull && version == 1)
+    return read_plugged_blocks(in, id);
   if (name != "ram" || in.record()[0] != kStart || ram_section_) {
     throw garbled("it saves \"{}\" while the guest runs", name);
   }
@@ -170,6 +171,17 @@ bool StreamFilter::read_section_start(Cursor& in) {
   ram_section_ = id;
   header_ += in.record();
   next_ = Next::kRamRecord;
+  return true;
+}
+
+// QEMU lets the guest change none of this during a migration.
+bool StreamFilter::read_plugged_blocks(Cursor& in, uint64_t id) {
+  in.take(8);  // its address
+  const uint64_t bytes = in.number(8);
+  const uint64_t blocks = bytes / std::max<uint64_t>(in.number(8), kPageSize);
+  in.take(4 + 8 + (blocks + 63) / 64 * 8);  // its NUMA node, its plugged bytes, and a bitmap
+  if (!read_footer(in, id)) return false;
+  header_ += in.record();
   return true;
 }
 
@@ -197,8 +209,7 @@ bool StreamFilter::read_ram_record(Cursor& in) {
     return read_page(in, first - flags, flags);
   }
   if (first != kEndOfSection && first != kFlush) throw garbled("RAM has the flags {:#x}", flags);
-  if (first == kEndOfSection) next_ = Next::kFooter;
-  return true;
+  return first == kFlush || read_end_of_section(in);
 }
 
 bool StreamFilter::read_blocks(Cursor& in, uint64_t total_bytes) {
@@ -251,13 +262,15 @@ bool StreamFilter::read_page(Cursor& in, uint64_t offset, uint64_t flags) {
   return true;
 }
 
-bool StreamFilter::read_footer(Cursor& in) {
-  const uint64_t type = in.number(1);
-  const uint64_t id = in.number(4);
-  if (!in.is_whole()) return false;
-  if (type != kFooter || id != ram_section_) throw garbled("a section has no footer");
+bool StreamFilter::read_footer(Cursor& in, uint64_t id) const {
+  const bool is_right = is_of_old_machine_ || (in.number(1) == kFooter && in.number(4) == id);
+  if (in.is_whole() && !is_right) throw garbled("a section has no footer");
+  return in.is_whole();
+}
+
+bool StreamFilter::read_end_of_section(Cursor& in) {
+  if (!read_footer(in, ram_section_.value_or(0))) return false;
   if (stage_ == Stage::kHeader) {
-    append_number(header_, kEndOfSection, 8);
     header_ += in.record();
     stage_ = Stage::kRunning;
   }
@@ -267,12 +280,21 @@ bool StreamFilter::read_footer(Cursor& in) {
 
 void StreamFilter::read_devices(std::string_view bytes) {
   if (stage_ == Stage::kComplete) throw garbled("it goes on after its end");
-  if (devices_.size() + bytes.size() > kMaxDevicesBytes) throw garbled("its devices do not end");
+  if (devices_.size() + bytes.size() > guest::max_device_state_bytes(memory_bytes_))
+    throw garbled("its devices do not end");
   devices_ += bytes;
   if (const auto eof = find_eof(devices_)) {
-    devices_.resize(*eof);
+    // QEMU reads the description only to get past it, and it is often half of the stream.
+    devices_.resize(*eof + 2);
+    append_number(devices_, 2, 4);
+    devices_ += "{}";
     stage_ = Stage::kComplete;
   }
+}
+
+void StreamFilter::note_end() {
+  if (!is_of_old_machine_ || stage_ != Stage::kStopped || !devices_.ends_with(char{kEof})) return;
+  stage_ = Stage::kComplete;
 }
 
 void StreamFilter::count_page(uint64_t page) {
@@ -329,14 +351,12 @@ std::string StreamFilter::result(std::vector<size_t>* offsets) const {
     out += content;
   }
   append_number(out, kEndOfSection, 8);
-  append_number(out, kFooter, 1);
-  append_number(out, ram_section_.value_or(0), 4);
-  // QEMU reads the description only to get past it, and it is often half of the stream.
+  if (!is_of_old_machine_) {
+    append_number(out, kFooter, 1);
+    append_number(out, ram_section_.value_or(0), 4);
+  }
   out += devices_;
-  append_number(out, kEof, 1);
-  append_number(out, kDescription, 1);
-  append_number(out, 2, 4);
-  return out += "{}";
+  return out;
 }
 
 }  // namespace gangway::libvirt

@@ -4,10 +4,14 @@
 //   "QEVM" 3, the machine's type
 //   commands       to open and test the return path
 //   START "ram"    the name and size of each RAM block
+//   FULL ...       for each virtio-mem, from QEMU 8 on: which of its blocks are plugged
 //   PART ...       pages, round after round, while the guest runs
 //   END            the last pages; the guest has stopped, and its I/O has ended
 //   FULL ...       the devices. They have no lengths, so nothing after END can be parsed
 //   EOF, and a description of the devices in JSON, with its length
+//
+// Machine types up to 2.3 leave out their type and the sections' footers, and those up to 2.2 the
+// description.
 #pragma once
 
 #include <map>
@@ -33,6 +37,11 @@ class StreamFilter {
 
   // Takes the next bytes. Throws Error::kCorrupt if they are garbled or of an unknown kind.
   void feed(std::string_view bytes);
+
+  // An old machine's stream may be known to be complete only when QEMU has closed it. Only QEMU's
+  // own verdict then shows whether it was cut short.
+  bool is_of_old_machine() const { return is_of_old_machine_; }
+  void note_end();
 
   enum class Stage {
     kHeader,
@@ -67,18 +76,21 @@ class StreamFilter {
   bool read_magic(Cursor& in);
   bool read_section_header(Cursor& in);
   bool read_section_start(Cursor& in);
+  bool read_plugged_blocks(Cursor& in, uint64_t id);
   bool read_command(Cursor& in);
   bool read_ram_record(Cursor& in);
   bool read_blocks(Cursor& in, uint64_t total_bytes);
   bool read_page(Cursor& in, uint64_t offset, uint64_t flags);
-  bool read_footer(Cursor& in);
+  bool read_footer(Cursor& in, uint64_t id) const;
+  bool read_end_of_section(Cursor& in);
   void read_devices(std::string_view bytes);
   void count_page(uint64_t page);
 
   const uint64_t memory_bytes_;
   Stage stage_ = Stage::kHeader;
-  enum class Next { kMagic, kSection, kRamRecord, kFooter, kDevices };
+  enum class Next { kMagic, kSection, kRamRecord, kDevices };
   Next next_ = Next::kMagic;
+  bool is_of_old_machine_ = false;
   std::string partial_;  // the start of a record
   size_t to_skip_ = 0;   // of a page of a large block
 

@@ -36,6 +36,33 @@ TEST(StreamFilter, KeepsTheDevicesAndTheLastVersionOfEachSmallPage) {
   }
 }
 
+TEST(StreamFilter, KeepsTheFormOfAnOldMachine) {
+  const auto old = [] { return QemuStream{.is_old = true}.header().start_ram(); };
+  for (const char* description : {"", "{}"}) {
+    StreamFilter filter(QemuStream::kMemoryBytes);
+    const std::string stream =
+        old().part().page("pc.ram", 0, 'a').close().end().close().devices(description).bytes;
+    for (const char& byte : stream) filter.feed({&byte, 1});
+    filter.note_end();
+    EXPECT_EQ(filter.result(), old().end().close().devices(description).bytes);
+  }
+}
+
+TEST(StreamFilter, KeepsWhichBlocksOfVirtioMemArePlugged) {
+  QemuStream stream =
+      running().number(4, 1).number(9, 4).name("0000:00:03.0/virtio-mem-device-early");
+  stream.number(0, 4).number(1, 4).number(4 * kGiB, 8).number(130 * kMiB, 8).number(2 * kMiB, 8);
+  stream.number(0, 4).number(2 * kMiB, 8).number(0, 8).number(1, 8).footer(9);
+  stream.end().close().devices("{}");
+  EXPECT_EQ(filtered(stream.bytes, 1), stream.bytes);
+}
+
+TEST(StreamFilter, KeepsAsManyPixelsAsTheGuestHasMemory) {
+  const std::string pixels(QemuStream::kMemoryBytes, 'p');
+  const std::string stream = running().end().close().text(pixels).devices("{}").bytes;
+  EXPECT_TRUE(filtered(stream, kMiB) == stream);
+}
+
 TEST(StreamFilter, SaysWhereTheSmallPagesAreThatAreNotZero) {
   StreamFilter filter(QemuStream::kMemoryBytes);
   filter.feed(QemuStream::typical());

@@ -74,8 +74,9 @@ Agent::Agent(net::Network& network, Settings settings)
                 return health;
               }),
       guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes, settings_.libvirt.get()),
-      dedup_(vault_, member_, settings_.arrivals_log,
-             [this] { return as_residents(guests_.running()); }),
+      dedup_(
+          vault_, member_, settings_.arrivals_log,
+          [this] { return as_residents(guests_.running()); }, cache_budget_),
       vault_reconciler_(vault_, member_, fenced_ledger_, dedup_, guests_, settings_.scrubs),
       domains_(open_domains()) {
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {

@@ -27,6 +27,9 @@ struct Settings {
   HookSettings hooks;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
   decltype(&make_gauges) gauges = make_gauges;  // which take the whole process for this one host
+  // For dedup::CacheBudget. Without the callback, the cache borrows no memory.
+  uint64_t cache_bytes = 256 * kMiB;
+  std::function<void(uint64_t)> on_cache_borrowed = nullptr;
   bool scrubs = true;  // false in tests whose damage must stay until a move meets it
 };
 
@@ -54,6 +57,8 @@ class Agent {
   rack::Member member_;
   rack::HealthMonitor health_{member_, settings_.gauges(member_, vault_)};
   LocalGuests guests_;
+  dedup::CacheBudget cache_budget_{settings_.cache_bytes, [this] { return guests_.room(); },
+                                   settings_.on_cache_borrowed};
   dedup::Service dedup_;
   move::Host move_host_{fenced_ledger_, member_};
   VaultReconciler vault_reconciler_;

@@ -59,7 +59,11 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
        .unmanaged_libvirt = host.unmanaged_libvirt,
        .hooks = host.hooks,
-       .cpu_limiter = &cpu_limiter()});
+       .cpu_limiter = &cpu_limiter(),
+       .cache_bytes = config.daemon_memory / 4,
+       .on_cache_borrowed = [&](uint64_t bytes) {
+         network.peers().limit_memory(config.daemon_memory + bytes);
+       }});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

@@ -18,12 +18,14 @@ constexpr Duration kMaxWaitForLogs = 1s;
 }  // namespace
 
 DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member,
-                           RackPeers& peers, ArrivalsLog& arrivals_log)
+                           RackPeers& peers, ArrivalsLog& arrivals_log, CacheBudget& cache_budget)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),
       peers_(peers),
-      arrivals_log_(arrivals_log) {}
+      arrivals_log_(arrivals_log),
+      cache_(std::make_shared<PageCache>(
+          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {}
 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
@@ -73,6 +75,7 @@ void DedupSession::stop() {
   stopped_ = true;
   if (server_) server_->stop();
   if (writer_) writer_->stop();
+  cache_->stop();
 }
 
 page::Fingerprinter DedupSession::fingerprinter(std::string_view isolated_tenant,
@@ -93,6 +96,15 @@ const std::shared_ptr<replication::Writer>& DedupSession::writer() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!writer_) writer_ = replication::Writer::start(vault_, member_, gang_);
   return writer_;
+}
+
+const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) const {
+  if (receiving_.use_count() > 1) return nullptr;
+  if (writer_ && writer_->log().get() == &log) return writer_.get();
+  const replication::Writer* spilling = cache_->writer();
+  return spilling != nullptr && spilling->log().get() == &log && cache_->has_spilled_all()
+             ? spilling
+             : nullptr;
 }
 
 proto::ShardContents DedupSession::list_shards(const proto::ListShards& request) {

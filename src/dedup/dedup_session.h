@@ -15,7 +15,7 @@ namespace gangway::dedup {
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-               ArrivalsLog& arrivals_log);
+               ArrivalsLog& arrivals_log, CacheBudget& cache_budget);
   // Lists the pages of the resident guests, and of the logs that an earlier daemon left for this
   // gang. Large logs go on loading after it has returned.
   Task<> start(Residents residents);
@@ -32,13 +32,15 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   ArrivalsLog& arrivals_log() { return arrivals_log_; }
   page::FingerprintPredictor& fingerprint_predictor() { return fingerprint_predictor_; }
   LocalPageStore& store() { return store_; }
+  PageCache& cache() { return *cache_; }
   IndexClient& client() { return client_; }
   IndexServer& server();
   const std::shared_ptr<replication::Writer>& writer();
-  const replication::Writer* started_writer() const { return writer_.get(); }  // or null
+  // Null unless this session writes that log, and has nothing to add just now. Even a move that is
+  // ending may add to it, and its mirrors would then be behind again.
+  const replication::Writer* idle_writer_of(const vault::Log& log) const;
   // Each transfer to this host holds one, since it may append to the log until it has gone.
   std::shared_ptr<const void> receiving() const { return receiving_; }
-  bool is_receiving() const { return receiving_.use_count() > 1; }
   InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.
@@ -57,7 +59,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   bool stopped_ = false;
   bool loading_ = false;
   CondVar loaded_;
-  LocalPageStore store_;
+  const std::shared_ptr<PageCache> cache_;
+  LocalPageStore store_{cache_.get()};
   page::FingerprintPredictor fingerprint_predictor_;
   IndexClient client_{peers_, gang_.id()};
   std::shared_ptr<IndexServer> server_;

@@ -39,7 +39,7 @@ Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory,
         if (digest.is_zero() || stale[page]) continue;
         const page::Fingerprint fingerprint = fingerprinter(digest);
         if (shard_of(fingerprint) >= first_shard && shard_of(fingerprint) < end_shard)
-          resident_pages_[fingerprint] = {resident, page};
+          resident_pages_[fingerprint].ref = {resident, page};
       }
     });
   });
@@ -55,14 +55,6 @@ TenantId LocalPageStore::id_of_tenant(std::string_view tenant) {
   return tenants_.try_emplace(std::string(tenant), tenants_.size()).first->second;
 }
 
-void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label) {
-  check_on_loop();
-  const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
-  index.add(extent, label.kind, fingerprints);
-  if (label.origin == vault::Origin::kRack) return;
-  core_transfers_.add({CoreTransfer::id_of(index.log().id(), extent), label.origin, fingerprints});
-}
-
 void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                              const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
                              ResidentId resident, std::span<const PageNumber> pages,
@@ -74,7 +66,7 @@ void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Exte
       displaced_[{label.fingerprints[slot], tenant_of_frame_[old->frame]}] = *old;
   }
   tenant_of_frame_.push_back(tenant);
-  add(*own_log_, extent, label);
+  own_log_->add(extent, label.kind, share_fingerprints(label.fingerprints));
   std::vector<Own>& own = own_.emplace_back(hashes.size());
   for (size_t slot = 0; slot < own.size(); ++slot)
     own[slot] = {{resident, pages[slot]}, hashes[slot].tag.low};
@@ -82,9 +74,27 @@ void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Exte
 
 void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                                const vault::Frame::Label& label) {
+  check_on_loop();
+  const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
+  if (label.origin != vault::Origin::kRack)
+    core_transfers_.add({CoreTransfer::id_of(log->id(), extent), label.origin, fingerprints});
+  if (label.kind == vault::Kind::kRecord) return;
   const auto known = std::ranges::find_if(
       other_logs_, [&](const LogIndex& other) { return &other.log() == log.get(); });
-  add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
+  (known != other_logs_.end() ? *known : other_logs_.emplace_back(log))
+      .add(extent, label.kind, fingerprints);
+}
+
+void LocalPageStore::add_arrived(std::span<const page::Fingerprint> fingerprints,
+                                 ResidentId resident, std::span<const PageNumber> pages,
+                                 std::optional<vault::Extent> cached) {
+  has_resident_pages_ = true;
+  for (const page::Fingerprint fingerprint : fingerprints) resident_pages_.prefetch(fingerprint);
+  for (size_t k = 0; k < pages.size(); ++k) {
+    InMemory& known = resident_pages_[fingerprints[k]];
+    if (cached) known.cached = vault::Location::in(*cached, k);
+    if (cached || known.ref.resident == 0) known.ref = {resident, pages[k]};
+  }
 }
 
 void LocalPageStore::note_placed(page::Fingerprint fingerprint, ResidentId resident,
@@ -102,8 +112,8 @@ void LocalPageStore::prefetch(page::Fingerprint fingerprint) const {
 
 LocalPageStore::Found LocalPageStore::find(page::Fingerprint fingerprint) {
   if (own_entry(fingerprint)) return {true};
-  const ResidentPageRef* ref = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
-  return {.is_fast = ref != nullptr && ref->resident != 0};
+  const InMemory* known = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
+  return {.is_fast = known != nullptr && (known->ref.resident != 0 || known->cached)};
 }
 
 LocalPageStore::Stored LocalPageStore::find_stored(page::Fingerprint fingerprint,
@@ -143,14 +153,16 @@ LocalPageStore::Own* LocalPageStore::find_own(page::Fingerprint fingerprint) {
 
 LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Fingerprint fingerprint) {
   if (Own* own = find_own(fingerprint); own != nullptr && own->ref.resident != 0) return &own->ref;
-  ResidentPageRef* ref = resident_pages_.find(fingerprint);
-  return ref != nullptr && ref->resident != 0 ? ref : nullptr;
+  InMemory* known = resident_pages_.find(fingerprint);
+  return known != nullptr && known->ref.resident != 0 ? &known->ref : nullptr;
 }
 
 std::pair<LogIndex*, vault::Location> LocalPageStore::find_in_logs(page::Fingerprint fingerprint) {
   if (const auto entry = own_entry(fingerprint)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
+  if (const InMemory* known = resident_pages_.find(fingerprint); known != nullptr && known->cached)
+    return {nullptr, known->cached};
   for (LogIndex& other : other_logs_) {
     if (const auto entry = other.find(fingerprint)) return {&other, other.location(*entry)};
   }
@@ -169,14 +181,14 @@ Task<std::vector<VerifiedPages>> LocalPageStore::read(
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_resident(fingerprints[i]) != nullptr) {
         in_memory.push_back(i);
-      } else if (const auto [log, location] = find_in_logs(fingerprints[i]); log != nullptr) {
+      } else if (const auto [log, location] = find_in_logs(fingerprints[i]); location) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }
     }
     if (!in_memory.empty()) co_await read_resident(reading, std::move(in_memory));
     for (const auto& [log, wanted] : in_logs) {
-      co_await read_stored(reading, *log, wanted.first, wanted.second);
+      co_await read_stored(reading, log, wanted.first, wanted.second);
     }
   }
   co_return std::move(reading.found);
@@ -224,13 +236,18 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
 }
 
 // A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
-Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList which,
+Task<> LocalPageStore::read_stored(Reading& reading, LogIndex* stored, IndexList which,
                                    Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
+  const auto unpack = [&](vault::Extent frame) {
+    return stored != nullptr ? stored->log().unpack(frame, reading.priority)
+                             : page_cache_->unpack(frame, reading.priority);
+  };
+  const vault::ContentsSource frames =
+      cache_.before(unpack, stored != nullptr ? stored->log().id() : 0);
   if (const auto error = co_await try_await(
-          vault::read_pages(locations, bytes.span(),
-                            cache_.frames_of(stored.log(), reading.priority), reading.priority))) {
+          vault::read_pages(locations, bytes.span(), frames, reading.priority))) {
     spdlog::warn("reading {} stored pages: {}", which.size(), error->what());
   }
   VerifiedPages pages = co_await compute().run(
@@ -239,7 +256,11 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList
       },
       reading.priority);
   for (const uint32_t i : reading.keep(std::move(pages), which)) {
-    stored.erase(reading.fingerprints[i]);
+    if (stored != nullptr) {
+      stored->erase(reading.fingerprints[i]);
+    } else {
+      resident_pages_[reading.fingerprints[i]].cached = {};
+    }
     reading.damaged = true;
   }
 }
@@ -247,8 +268,12 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList
 void LocalPageStore::list(size_t shard, proto::ShardContents& into) {
   if (own_log_) own_log_->list(shard, into);
   for (const LogIndex& other : other_logs_) other.list(shard, into);
-  for (const auto& [fingerprint, ref] : resident_pages_.shard(shard)) {
-    if (ref.resident != 0) into.add_resident(fingerprint);
+  for (const auto& [fingerprint, known] : resident_pages_.shard(shard)) {
+    if (known.cached) {
+      into.add_stored(fingerprint);
+    } else if (known.ref.resident != 0) {
+      into.add_resident(fingerprint);
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "dedup/log_index.h"
+#include "dedup/page_cache.h"
 #include "dedup/resident_memory.h"
 #include "dedup/verified_pages.h"
 #include "proto/dedup.pb.h"
@@ -16,9 +17,11 @@ using TenantId = uint32_t;
 
 // Finds the pages that this host can supply for one gang, by fingerprint. It reads them from a
 // guest's memory if it can, which is fast, but the guest may have overwritten them. Otherwise it
-// reads them from the logs. Loop only.
+// reads them from the page cache or the logs. Loop only.
 class LocalPageStore {
  public:
+  explicit LocalPageStore(PageCache* page_cache = nullptr) : page_cache_(page_cache) {}
+
   // Adds the pages of a guest that runs here. Call it before any other method.
   Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Fingerprinter fingerprinter);
   // Registers memory for note_placed(), and returns its id. The id of null is 0.
@@ -33,6 +36,9 @@ class LocalPageStore {
   // The same for a frame of any other log.
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
+  // The same for pages of a guest that has no image. They may be a frame of the page cache.
+  void add_arrived(std::span<const page::Fingerprint> fingerprints, ResidentId resident,
+                   std::span<const PageNumber> pages, std::optional<vault::Extent> cached);
   // Notes that a page of the own log has been put in a guest.
   void note_placed(page::Fingerprint fingerprint, ResidentId resident, PageNumber page);
 
@@ -74,19 +80,24 @@ class LocalPageStore {
     ResidentPageRef ref;
     uint64_t tag = 0;  // the low half, to check that the resident page is still the stored one
   };
+  struct InMemory {
+    ResidentPageRef ref;
+    vault::Location cached;
+  };
   struct Reading;
   using Locations = std::vector<vault::Location>;
 
-  void add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label);
   std::optional<LogIndex::Entry> own_entry(page::Fingerprint fingerprint) const;
   Own* find_own(page::Fingerprint fingerprint);
   ResidentPageRef* find_resident(page::Fingerprint fingerprint);
   std::pair<LogIndex*, vault::Location> find_in_logs(page::Fingerprint fingerprint);
   Task<> read_resident(Reading& reading, IndexList which);
-  Task<> read_stored(Reading& reading, LogIndex& stored, IndexList which, Locations locations);
+  // `stored` is null for the page cache.
+  Task<> read_stored(Reading& reading, LogIndex* stored, IndexList which, Locations locations);
 
   Residents residents_;
-  ByFingerprint<ResidentPageRef> resident_pages_;  // of the guests that were here at the start
+  PageCache* const page_cache_;
+  ByFingerprint<InMemory> resident_pages_;  // but for those that came with the own log
   bool has_resident_pages_ = false;
   std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots

@@ -25,12 +25,13 @@ bool has_ticket(const proto::Fetch& request, std::string_view key) {
 }  // namespace
 
 Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-                 ListResidents residents)
+                 ListResidents residents, CacheBudget& cache_budget)
     : vault_(vault),
       member_(member),
       peers_(member.network(), member.view(), member.changed()),
       arrivals_log_(arrivals_log),
-      residents_(std::move(residents)) {
+      residents_(std::move(residents)),
+      cache_budget_(cache_budget) {
   route(member.network().router());
   spawn("closing gangs", close_finished_gangs());
 }
@@ -78,8 +79,8 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
   if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
-      const auto entry = at->second = std::make_shared<Entry>(
-          std::make_shared<DedupSession>(terms, vault_, member_, peers_, arrivals_log_));
+      const auto entry = at->second = std::make_shared<Entry>(std::make_shared<DedupSession>(
+          terms, vault_, member_, peers_, arrivals_log_, cache_budget_));
       spawn("joining a gang", [this, entry]() -> Task<> {
         const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;
@@ -141,10 +142,8 @@ void Service::list_logs(proto::LastWork& into) const {
     if (!is_open && view.cap_bits_per_second() != 0) continue;
     const auto entry = entries_.find(log->gang());
     const replication::Writer* writer =
-        entry != entries_.end() ? entry->second->session->started_writer() : nullptr;
-    // A move that is ending may still add to it, and its mirrors would then be behind again.
-    const bool is_settled =
-        writer != nullptr && writer->log() == log && !entry->second->session->is_receiving();
+        entry != entries_.end() ? entry->second->session->idle_writer_of(*log) : nullptr;
+    const bool is_settled = writer != nullptr;
     if (is_settled && log->frames_put() == 0) continue;
     proto::LastWork::Log& listed = *into.add_logs();
     listed.set_gang(log->gang());

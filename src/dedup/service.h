@@ -11,7 +11,7 @@ class Service {
   using ListResidents = std::function<Residents()>;
 
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-          ListResidents residents);
+          ListResidents residents, CacheBudget& cache_budget);
 
   // Throws as rack::Member::gang() does, unless the gang is open.
   Task<std::shared_ptr<DedupSession>> session(std::string gang);
@@ -36,6 +36,7 @@ class Service {
   RackPeers peers_;
   ArrivalsLog arrivals_log_;
   const ListResidents residents_;
+  CacheBudget& cache_budget_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
   CondVar started_;
 };

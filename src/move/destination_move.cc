@@ -49,11 +49,11 @@ DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession
 
       verifier_(*guest_, ordered_doubt(session->gang(), move)),
       sink_(guest_),
-      pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
+      pages_(std::move(session), sink_,
+             has_image_ ? transfer::Keeping::kImage : transfer::Keeping::kCache, source_,
+             "guest=" + guest_->name()),
       handover_(host.ledger.self(), guest_->name(), move_that_made(guest_->instance()),
-                guest_->instance()) {
-  if (!has_image_) image_.write_no_maps();
-}
+                guest_->instance()) {}
 
 void DestinationMove::route(net::Router& router) {
   const auto route = [&]<typename Reply, typename Request>(
@@ -87,7 +87,9 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
   source_->expect_congestion();
   source_->set_patient(true);  // the coordinator aborts the move of a source that has frozen
-  populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
+  populating_.start([session = pages_.session(), local_guest = guest_,
+                     zero_chunks = std::move(zero_chunks)]() -> Task<> {
+    co_await session->cache().wait_for_room();  // it may have borrowed this guest's memory
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
                                    first_chunk(local_guest->instance(), *local_guest));
   });
@@ -150,7 +152,7 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
 
 Task<> DestinationMove::sync_image() {
   try {
-    std::vector<std::string> hosts = co_await image_.sync();
+    std::vector<std::string> hosts = co_await pages_.image().sync();
     vault::remove_unwritten(directory_);
     synced_hosts_ = std::move(hosts);
   } catch (const Error& error) {
@@ -207,7 +209,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     co_await populating_.join();
     TaskGroup all;
     all.start(check_ahead());
-    if (has_image_) all.start(image_.prepare());
+    if (has_image_) all.start(pages_.image().prepare());
     all.start(try_the_store());
     co_await all.join();
   };
@@ -306,8 +308,8 @@ Task<proto::Image> DestinationMove::finish_image(const std::string& device_state
     image.set_device_state_digest(co_await compute().run(hash, Priority::kUrgent));
     co_return image;
   }
-  image = co_await image_.finish(device_state);
-  const auto frames = image_.unwritten();
+  image = co_await pages_.image().finish(device_state);
+  const auto frames = pages_.image().unwritten();
   co_await blocking().run([&] { vault::save_unwritten(directory_, frames); }, Priority::kUrgent);
   co_return image;
 }
@@ -324,7 +326,7 @@ Task<> DestinationMove::verify(const proto::Finalize& final_message,
     }
   });
   both.start([&]() -> Task<> {
-    refusal = co_await load_onto_checked_memory(*guest_, verifier_, image_, device_state);
+    refusal = co_await load_onto_checked_memory(*guest_, verifier_, pages_, device_state);
   });
   co_await both.join();
   if (refusal.empty()) co_return;

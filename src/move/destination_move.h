@@ -69,7 +69,6 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
-  replication::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
   ArrivingState state_{guest::max_device_state_bytes(guest_->bytes())};
   CondVar changed_;

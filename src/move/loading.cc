@@ -23,9 +23,9 @@ struct WallClock {
 };
 constexpr uint32_t kMaxProcessors = 4096;
 
-Task<> repair(guest::LocalGuest& guest, const replication::ImageBuilder& image, PageNumber page) {
+Task<> repair(guest::LocalGuest& guest, transfer::PageReceiver& pages, PageNumber page) {
   PageCopy content{};
-  co_await image.read(page, content);
+  co_await pages.read_back(page, content);
   const auto write_and_check = [&] {
     guest.memory().write({&page, 1}, content);
     return guest::find_differing(guest.memory(), guest.table(), {&page, 1}).empty();
@@ -35,10 +35,10 @@ Task<> repair(guest::LocalGuest& guest, const replication::ImageBuilder& image, 
   }
 }
 
-Task<bool> has_only_new_wall_clock(guest::LocalGuest& guest, const replication::ImageBuilder& image,
+Task<bool> has_only_new_wall_clock(guest::LocalGuest& guest, transfer::PageReceiver& pages,
                                    PageNumber page) {
   PageCopy before{}, after{};
-  co_await image.read(page, before);
+  co_await pages.read_back(page, before);
   co_await compute().run([&] { guest.memory().read({&page, 1}, after); }, Priority::kUrgent);
   co_return differs_only_in_wall_clock(before, after);
 }
@@ -58,23 +58,22 @@ bool differs_only_in_wall_clock(Bytes before, Bytes after) {
 
 Task<std::string> load_onto_checked_memory(guest::LocalGuest& guest,
                                            guest::MemoryVerifier& verifier,
-                                           const replication::ImageBuilder& image,
+                                           transfer::PageReceiver& pages,
                                            const std::string& device_state) {
   const std::vector<PageNumber> wrong = co_await verifier.still_differing();
   if (!wrong.empty()) {
     spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(),
                  guest.name());
   }
-  co_await for_each_index(wrong.size(), vault::kFramesAtOnce,
-                          [&](size_t i) { return repair(guest, image, wrong[i]); });
+  for (const PageNumber page : wrong) co_await repair(guest, pages, page);
 
   co_await blocking().run([&] { guest.vmm().arrival().load_device_state(device_state); },
                           Priority::kUrgent);
   const std::vector<PageNumber> changed = co_await verifier.check_after_loading();
   if (changed.empty()) co_return "";
-  if (changed.size() == 1 && co_await has_only_new_wall_clock(guest, image, changed[0])) {
+  if (changed.size() == 1 && co_await has_only_new_wall_clock(guest, pages, changed[0])) {
     spdlog::info("putting back KVM's wall clock, in page {}: guest={}", changed[0], guest.name());
-    co_await repair(guest, image, changed[0]);
+    co_await repair(guest, pages, changed[0]);
     co_return "";
   }
   co_return fmt::format("loading its devices changed {} of its pages, first page {}. {}",

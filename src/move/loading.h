@@ -3,7 +3,7 @@
 #pragma once
 
 #include "guest/tracking/memory_verifier.h"
-#include "replication/image_builder.h"
+#include "transfer/page_receiver.h"
 
 namespace gangway::move {
 
@@ -12,14 +12,14 @@ constexpr const char* kFullChannelAdvice =
     "catch up, or stop its writer";
 
 // Call it once all pages have arrived, after MemoryVerifier::check_before_loading(). It repairs
-// from the image the pages that have gone bad, and then loads the state.
+// the pages that have gone bad, and then loads the state.
 //
 // A device that writes to memory as it is loaded has gone on, and no longer fits the old page. So
 // that page is not repaired. The result then says why the move must be aborted, and is otherwise
 // empty. Throws Error if anything fails.
 Task<std::string> load_onto_checked_memory(guest::LocalGuest& guest,
                                            guest::MemoryVerifier& verifier,
-                                           const replication::ImageBuilder& image,
+                                           transfer::PageReceiver& pages,
                                            const std::string& device_state);
 
 // Whether two versions of a page differ only as KVM's wall clock does when it is set again.

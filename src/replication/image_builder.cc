@@ -9,14 +9,14 @@ namespace gangway::replication {
 constexpr size_t kEntriesInMap = 16384;
 
 ImageBuilder::ImageBuilder(std::shared_ptr<Writer> writer, size_t pages)
-    : writer_(std::move(writer)), locations_(pages), depths_(pages) {
+    : writer_(std::move(writer)), map_(pages) {
   manifest_.set_pages(pages);
 }
 
-void ImageBuilder::set(PageNumber page, Location location) {
-  locations_[page] = location;
-  depths_[page] = 0;
-  if (!writes_maps_) return;
+void ImageBuilder::set(PageNumber page, Location location, const Patch& patch) {
+  map_.set(page, location, patch);
+  if (patch.base && bases_.insert(patch.base.frame().bits).second)
+    manifest_.add_bases(patch.base.frame().bits);
   if (location.frame() != last_frame_) frames_.insert((last_frame_ = location.frame()).bits);
   std::array<uint8_t, vault::kMapEntrySize> entry{};
   store_at(entry.data(), page);
@@ -25,25 +25,11 @@ void ImageBuilder::set(PageNumber page, Location location) {
   if (next_map_.size() >= kEntriesInMap * vault::kMapEntrySize) write_map();
 }
 
-Patch ImageBuilder::patch_for(PageNumber page, page::BlockMask blocks) const {
-  const Location base = locations_[page];
-  if (!base || blocks == page::kAllBlocks || depths_[page] >= vault::kMaxPatchesOnPage) return {};
-  return {base, blocks};
-}
-
-void ImageBuilder::set(PageNumber page, Location location, const Patch& patch) {
-  const uint8_t depth = depths_[page];
-  set(page, location);
-  if (!patch.base) return;
-  depths_[page] = depth + 1;
-  if (bases_.insert(patch.base.frame().bits).second) manifest_.add_bases(patch.base.frame().bits);
-}
-
 Task<> ImageBuilder::read(PageNumber page, MutableBytes into) const {
   const auto unpack = [&](Extent extent) {
     return writer_->log()->unpack(extent, Priority::kUrgent);
   };
-  co_await read_pages(std::span(locations_).subspan(page, 1), into, unpack, Priority::kUrgent);
+  co_await read_pages(map_.locations().subspan(page, 1), into, unpack, Priority::kUrgent);
 }
 
 void ImageBuilder::write_map() {
@@ -75,7 +61,7 @@ Task<proto::Image> ImageBuilder::finish(std::string device_state) {
   image.set_device_state_digest(vault::digest_of(device_state));
   manifest_.set_device_state(std::move(device_state));
   image.set_gang(writer_->log()->gang());
-  image.set_memory_bytes(locations_.size() * kPageSize);
+  image.set_memory_bytes(map_.locations().size() * kPageSize);
   image.set_log(writer_->log()->id());
   const std::string manifest = manifest_.SerializeAsString();
   manifest_frame_ = append(Kind::kManifest, manifest);
@@ -105,7 +91,8 @@ void ImageBuilder::check_nothing_lost() const {
   const std::set<Extent>& lost = writer_->lost();
   if (lost.empty()) return;
   const auto is_lost = [&](uint64_t extent) { return lost.contains({extent}); };
-  if (std::ranges::any_of(locations_, [&](Location at) { return lost.contains(at.frame()); }) ||
+  if (std::ranges::any_of(map_.locations(),
+                          [&](Location at) { return lost.contains(at.frame()); }) ||
       std::ranges::any_of(manifest_.maps(), is_lost) ||
       std::ranges::any_of(manifest_.bases(), is_lost) || lost.contains(manifest_frame_)) {
     throw Error(Error::kCorrupt, "stored pages were damaged while the vault had no mirror");

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "replication/writer.h"
+#include "vault/page_map.h"
 
 namespace gangway::replication {
 
@@ -12,14 +13,9 @@ class ImageBuilder {
  public:
   ImageBuilder(std::shared_ptr<Writer> writer, size_t pages);
 
-  // For pages that will make no image. They can still be read back and patched.
-  void write_no_maps() { writes_maps_ = false; }
-
-  void set(PageNumber page, Location location);
-  // How to store new content for a page, which differs in these blocks from what is set now.
-  Patch patch_for(PageNumber page, page::BlockMask blocks) const;
-  // As set(), for content that has been stored as patch_for() said.
-  void set(PageNumber page, Location location, const Patch& patch);
+  const vault::PageMap& map() const { return map_; }
+  // `patch` is what the map gave for this content, if it was stored so.
+  void set(PageNumber page, Location location, const Patch& patch = {});
   // Reads a page back. `into` must be all zeros. Throws Error::kCorrupt.
   Task<> read(PageNumber page, MutableBytes into) const;
 
@@ -40,14 +36,12 @@ class ImageBuilder {
   void check_nothing_lost() const;
 
   const std::shared_ptr<Writer> writer_;
-  std::vector<Location> locations_;
-  std::vector<uint8_t> depths_;           // how many patches lie on each page's base
+  vault::PageMap map_;
   absl::flat_hash_set<uint64_t> bases_;   // the extents in the manifest's list
   absl::flat_hash_set<uint64_t> frames_;  // the extents of all that it has ever used
   Extent last_frame_;                     // of those
   Extent manifest_frame_;
   std::string next_map_;  // its entries
-  bool writes_maps_ = true;
   proto::Manifest manifest_;
 };
 

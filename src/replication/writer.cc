@@ -24,6 +24,8 @@ constexpr size_t kMaxFramesInFlight = 256;
 constexpr size_t kMaxAllowancesInCall = 1024;
 constexpr Duration kMirrorRetryDelay = 200ms;
 constexpr Duration kMaxUnsynced = 250ms;
+// Their sources have them too, and each sync can delay that of a move file.
+constexpr Duration kMaxUnsyncedRecords = 2s;
 // A drain that has not got on for 10 s says that it is waiting.
 constexpr Duration kMaxGivingWay = 4s;
 // A mirror can say that it is still recovering only when it is sent another frame.
@@ -41,6 +43,21 @@ std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const 
   return writer;
 }
 
+std::shared_ptr<Writer> Writer::start_unsynced(Vault& vault, proto::Gang gang) const {
+  gang.set_copies(1);
+  auto writer = std::make_shared<Writer>(vault, member_, gang);
+  writer->allowances_ = allowances_;
+  return writer;
+}
+
+void Writer::mirror_if_cordoned() {
+  if (is_mirrored() || !picker_.is_cordoned(host())) return;
+  const auto self = shared_from_this();
+  Mirror& mirror = mirrors_.emplace_back();
+  spawn("mirroring the vault", [self, &mirror] { return self->keep_mirror(mirror); });
+  spawn("following cordons", [self] { return self->leave_cordoned_mirrors(); });
+}
+
 Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
     : member_(member),
       disk_(vault.disk()),
@@ -50,7 +67,8 @@ Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
 
 void Writer::stop() {
   stopped_ = true;
-  if (mirrors_.empty()) replicated_.reach(extents_.size());
+  if (mirrors_.empty() || (has_only_records_ && member_.view().hosts_size() == 1))
+    replicated_.reach(extents_.size());
   for (Mirror& mirror : mirrors_) {
     if (mirror.connection) mirror.connection->close("the gang is over");
   }
@@ -66,7 +84,7 @@ void Writer::add_allowance(const proto::Allowance& allowance) {
   constexpr size_t kMaxAllowanceBytes = 64;
   if (allowance.ByteSizeLong() > kMaxAllowanceBytes)
     throw Error(Error::kInvalid, "malformed allowance");
-  allowances_.push_back(allowance);
+  allowances_->push_back(allowance);
 }
 
 Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
@@ -77,7 +95,8 @@ Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
   if (callbacks.synced) synced_.waiting.emplace_back(extents_.size(), std::move(callbacks.synced));
   extents_.push_back(extent);
   log_->put(extent, frame);
-  latest_.push_back(std::move(frame));
+  has_only_records_ &= frame.kind() == Kind::kRecord;
+  if (is_mirrored()) latest_.push_back(std::move(frame));
   while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMaxInMemory) {
     latest_.pop_front();
   }
@@ -204,6 +223,8 @@ Task<> Writer::sync_as_it_grows() {
     co_await appended_.until([&] { return stopped_ || synced_.frames < extents_.size(); });
     const size_t waiting = extents_.size();
     co_await sleep(kMaxUnsynced);
+    co_await appended_.until([&] { return stopped_ || !has_only_records_; },
+                             now() + kMaxUnsyncedRecords);
     if (stopped_) co_return;
     if (synced_.frames < waiting)
       co_await try_await(sync_now());  // a move's own sync reports any failure
@@ -312,9 +333,9 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
   request.set_gang(log_->gang());
   request.set_log(log_->id());
   request.set_extent(extents_[index].bits);
-  const size_t allowances = std::min(allowances_.size(), mirror.allowances + kMaxAllowancesInCall);
-  request.mutable_allowances()->Add(allowances_.begin() + mirror.allowances,
-                                    allowances_.begin() + allowances);
+  const size_t allowances = std::min(allowances_->size(), mirror.allowances + kMaxAllowancesInCall);
+  request.mutable_allowances()->Add(allowances_->begin() + mirror.allowances,
+                                    allowances_->begin() + allowances);
   try {
     const auto reply =
         co_await connection->bulk_lane().call_with<proto::FramePut>(request, frame.bytes());

@@ -22,6 +22,11 @@ class Writer : public std::enable_shared_from_this<Writer> {
  public:
   static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
   Writer(Vault& vault, rack::Member& member, const proto::Gang& gang);
+  // Starts another log of the same gang, for the page cache. It is never synced, and has no mirror
+  // until mirror_if_cordoned() has found this host cordoned.
+  std::shared_ptr<Writer> start_unsynced(Vault& vault, proto::Gang gang) const;
+  void mirror_if_cordoned();
+  bool is_mirrored() const { return !mirrors_.empty(); }
   void stop();
 
   const std::shared_ptr<Log>& log() const { return log_; }
@@ -97,7 +102,9 @@ class Writer : public std::enable_shared_from_this<Writer> {
   MirrorPicker picker_;
   bool stopped_ = false;
 
-  std::vector<proto::Allowance> allowances_;
+  std::shared_ptr<std::vector<proto::Allowance>> allowances_ =
+      std::make_shared<std::vector<proto::Allowance>>();
+  bool has_only_records_ = true;
   std::vector<Extent> extents_;
   std::deque<Frame> latest_;  // the last few, which the mirrors may still need
   Watermark replicated_;

@@ -2,8 +2,7 @@
 
 #include "dedup/dedup_session.h"
 #include "proto/move.pb.h"
-#include "replication/image_builder.h"
-#include "transfer/page_sink.h"
+#include "transfer/page_keeper.h"
 
 namespace gangway::transfer {
 
@@ -14,9 +13,7 @@ using Puller = std::function<Task<net::WithPayload<proto::Pulled>>(const proto::
 struct Destination {
   const std::shared_ptr<dedup::DedupSession> session;
   PageSink& sink;
-  const dedup::ResidentId resident;  // of the sink
-  const dedup::TenantId tenant;
-  replication::ImageBuilder image;
+  const std::unique_ptr<PageKeeper> keeper;
   const net::ConnectionPtr source;
   const std::string label;  // for logs
   const std::shared_ptr<const void> receiving = session->receiving();

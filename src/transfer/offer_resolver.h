@@ -19,7 +19,7 @@ class OfferResolver {
     uint32_t found_on_host = 0;
     uint32_t found_in_rack = 0;
     bool saw_failure = false;  // a failure may have made a page cross twice
-    bool congested = false;    // it had to wait for the vault's disk or mirror
+    bool congested = false;    // it had to wait for room to keep its pages
   };
 
   OfferResolver(Destination& destination, const OfferRequest& offer);
@@ -59,8 +59,7 @@ class OfferResolver {
   PagePlacer placer_;
   dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;
-  std::vector<vault::Location> stored_at_;  // in the own log, when the pass began
-  size_t claims_ = 0;                       // under way
+  size_t claims_ = 0;  // under way
   size_t pulls_ = 0;
   std::multiset<std::string> awaited_;  // the hosts of the fetches under way
   Result result_;

@@ -9,31 +9,23 @@ namespace gangway::transfer {
 // on the thread that has just hashed them, and record() updates the loop's state.
 class PagePlacer {
  public:
-  // Pages that are in the sink, and framed for the vault. Their plain bytes are no longer held.
-  struct Written {
-    dedup::VerifiedPages pages;
-    vault::Frame::Label label;
-    std::optional<vault::Frame> frame;
-    std::vector<vault::Patch> patches;  // if the frame is one of patches
-  };
+  PagePlacer(Destination& destination, const OfferRequest& offer)
+      : destination_(destination), offer_(offer) {}
 
-  PagePlacer(Destination& destination, const OfferRequest& offer);
+  // Writes the pages into the sink, and prepares to keep them. `origin` is absent if the session's
+  // log has them already. Any thread, for different pages.
+  WrittenPages write(dedup::VerifiedPages pages, std::optional<vault::Origin> origin) const;
 
-  // Writes the pages into the sink and, unless the own log has them already, makes a frame that
-  // says where they came from. Any thread, for different pages.
-  Written write(dedup::VerifiedPages pages, std::optional<vault::Origin> store_as) const;
-
-  // Appends the frame, and makes its pages known to the image and the local store. If they crossed
-  // the core, with that `size`, it also tells the source and the audit log. Loop only.
-  void record(const Written& written, PulledSize size = {});
-  // The same for pages that have no frame, since they lie at `locations` (one for each
-  // fingerprint).
-  void record_stored(const Written& written, std::span<const vault::Location> locations);
+  // Hands the pages to the keeper. If they crossed the core, with that `size`, it also tells the
+  // source and the audit log. `stored_at` is for those that the log has already. Loop only.
+  void record(WrittenPages& written, PulledSize size = {},
+              std::vector<vault::Location> stored_at = {});
 
  private:
+  vault::Extent append_crossed(const WrittenPages& written, PulledSize size);
+
   Destination& destination_;
   const OfferRequest& offer_;
-  const vault::LogKey key_;
 };
 
 }  // namespace gangway::transfer

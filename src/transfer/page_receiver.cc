@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
+#include "transfer/buffer_sink.h"
 #include "transfer/offer_resolver.h"
 
 namespace gangway::transfer {
 
 PageReceiver::PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink,
-                           net::ConnectionPtr source, std::string label)
+                           Keeping keeping, net::ConnectionPtr source, std::string label)
     : destination_{.session = session,
                    .sink = sink,
-                   .resident = session->store().add_resident(sink.as_resident()),
-                   .tenant = session->store().id_of_tenant(sink.tenant()),
-                   .image = {session->writer(), sink.table().size()},
+                   .keeper = make_keeper(keeping, *session, sink),
                    .source = std::move(source),
                    .label = std::move(label)},
       open_pages_(sink.table().size()) {}
@@ -45,6 +44,28 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
     throw Error(*error);
   }
   co_return accepted;
+}
+
+// A page that did not cross the core to this host is not kept here. The source offers it again, so
+// it is found in the rack as it was the first time.
+Task<> PageReceiver::read_back(PageNumber page, MutableBytes into) {
+  const page::Digest wanted = destination_.sink.table().digest(page);
+  if (wanted.is_zero()) co_return;
+  if (destination_.keeper->has(page)) co_return co_await destination_.keeper->read(page, into);
+  BufferSink sink(destination_.sink.isolated_tenant(), 1);
+  PageReceiver receiver(destination_.session, sink, Keeping::kCache, destination_.source,
+                        destination_.label);
+  proto::OfferAgain request;
+  request.set_page(page);
+  for (; sink.table().digest(0) != wanted; request.set_attempt(request.attempt() + 1)) {
+    if (request.attempt() == page::Fingerprinter::kMaxAttempts)
+      throw Error(Error::kCorrupt, "page {} is wrong in memory, and cannot be found again", page);
+    const auto offer = co_await destination_.source->call<proto::Offer>(request);
+    if (!(co_await receiver.accept(offer)).changed().empty())
+      throw Error(Error::kCorrupt, "page {} is wrong in memory, and has changed at the source",
+                  page);
+  }
+  page::copy_page(sink.bytes().span(), into);
 }
 
 // Nothing if the offer has runs that this host does not know.
@@ -88,7 +109,7 @@ void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
   const std::array<page::Hashes, 1> hashes{};
   for (const PageNumber& page : pages) {
     destination_.sink.write({&page, 1}, kZeros, hashes);
-    destination_.image.set(page, {});
+    destination_.keeper->note_zero(page);
   }
 }
 
@@ -98,9 +119,9 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   dedup::DedupSession& session = *destination_.session;
   const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
   // It has claimed nothing yet, so no other move waits for it meanwhile.
-  const bool gave_way = offer.can_wait() && co_await session.writer()->give_way_to_recoveries();
+  const bool gave_way = offer.can_wait() && co_await destination_.keeper->give_way_to_recoveries();
   if (pages.empty())
-    co_await session.writer()->wait_for_capacity(priority);  // zeros too add to the image's maps
+    co_await destination_.keeper->wait_for_room(priority);  // zeros too add to an image's maps
   const page::Fingerprinter fingerprinter =
       session.fingerprinter(destination_.sink.isolated_tenant(), offer.attempt());
   const OfferRequest request{.id = offer.id(),

@@ -7,13 +7,13 @@ namespace gangway::transfer {
 
 class OfferResolver;
 
-// The destination's side of one transfer. It puts each page that is offered into the sink, and into
-// an image in the vault. It has no route of its own: move::DestinationMove passes it the offers.
+// The destination's side of one transfer. It puts each page that is offered into the sink, and has
+// a PageKeeper keep it. It has no route of its own: move::DestinationMove passes it the offers.
 // Loop only.
 class PageReceiver {
  public:
   // The sink must outlive it, and it must outlive every accept().
-  PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink,
+  PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink, Keeping keeping,
                net::ConnectionPtr source, std::string label);
 
   // For a source that is no PageSender. It is sent no PullAck.
@@ -24,7 +24,12 @@ class PageReceiver {
   // Makes the open offers fail soon, and refuses any more.
   void stop() { destination_.stopped = true; }
 
-  replication::ImageBuilder& image() { return destination_.image; }
+  // Gets a page as the sink's table has it, without reading the sink. No offer may be open, and
+  // `into` must be all zeros. Throws if it cannot.
+  Task<> read_back(PageNumber page, MutableBytes into);
+  const std::shared_ptr<dedup::DedupSession>& session() const { return destination_.session; }
+
+  replication::ImageBuilder& image() { return *destination_.keeper->image(); }  // for kImage
   bool is_idle() const { return open_offers_ == 0; }
   // An offer has failed half way, so the sink and the image may disagree.
   bool is_broken() const { return broken_; }

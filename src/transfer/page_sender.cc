@@ -45,6 +45,10 @@ void PageSender::route(net::Router& router) {
                                  sender->changed_.notify();
                                  co_return proto::Done();
                                });
+  router.on<proto::OfferAgain>(net::Allow::kHosts,
+                               [](auto& request, net::Call& call) -> Task<proto::Offer> {
+                                 co_return move_of<PageSender>(call)->offer_again(request);
+                               });
   router.on<proto::PullAck>(net::Allow::kHosts,
                             [](auto& ack, net::Call& call) -> Task<proto::Done> {
                               move_of<PageSender>(call)->note(ack);
@@ -131,32 +135,55 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
   if (!named.empty() || !zeros.empty()) co_await offer_hashed(std::move(named), std::move(zeros));
 }
 
+proto::Offer PageSender::open_offer(const std::vector<PageNumber>& named,
+                                    const std::vector<PageNumber>& zeros, uint32_t naming) {
+  const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
+                                          source_->isolated_tenant(), naming);
+  std::vector<page::Fingerprint> fingerprints;
+  fingerprints.reserve(named.size());
+  for (const PageNumber page : named)
+    fingerprints.push_back(fingerprinter(source_->table().digest(page)));
+  proto::Offer offer;
+  offer.set_id(++last_id_);
+  if (auto allowance = allowances_.for_offer(named.size(), zeros.size()))
+    *offer.mutable_allowance() = std::move(*allowance);
+  write_runs(named, *offer.mutable_pages());
+  write_runs(zeros, *offer.mutable_zero_pages());
+  offer.set_attempt(naming);
+  offer.set_urgent(priority_ == Priority::kUrgent);
+  offer.set_can_wait(can_wait_);
+  if (gang_.dedup() == proto::Gang::RACK && !named.empty())
+    offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
+  if (gang_.dedup() != proto::Gang::OFF && connection_->peer().rack != member_.rack()) {
+    const page::Prover prover(fingerprinter, member_.name(), connection_->peer().name);
+    for (const PageNumber page : named) offer.add_proofs(prover(source_->table().digest(page)));
+  }
+
+  const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
+  open->renamed = naming > 0;
+  return offer;
+}
+
+proto::Offer PageSender::offer_again(const proto::OfferAgain& request) {
+  if (request.page() >= offered_.size() || !offered_[request.page()] || running_ > 0 ||
+      request.attempt() >= page::Fingerprinter::kMaxAttempts) {
+    throw Error(Error::kInvalid, "that page cannot be offered again");
+  }
+  open_.clear();
+  proto::Offer offer = open_offer({request.page()}, {}, request.attempt());
+  find_open(offer.id())->stands_alone = true;
+  offer.clear_pages();
+  write_runs(std::array<PageNumber, 1>{}, *offer.mutable_pages());
+  offer.set_fingerprints(
+      write_fingerprints(find_open(offer.id())->fingerprints, gang_.fingerprint_bytes()));
+  offer.set_urgent(true);
+  return offer;
+}
+
 Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
   for (uint32_t naming = 0; naming < page::Fingerprinter::kMaxAttempts; ++naming) {
-    const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
-                                            source_->isolated_tenant(), naming);
-    std::vector<page::Fingerprint> fingerprints;
-    fingerprints.reserve(named.size());
-    for (const PageNumber page : named)
-      fingerprints.push_back(fingerprinter(source_->table().digest(page)));
-    proto::Offer offer;
-    offer.set_id(++last_id_);
-    if (auto allowance = allowances_.for_offer(named.size(), zeros.size()))
-      *offer.mutable_allowance() = std::move(*allowance);
-    write_runs(named, *offer.mutable_pages());
-    write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
-    offer.set_attempt(naming);
-    offer.set_urgent(priority_ == Priority::kUrgent);
-    offer.set_can_wait(can_wait_);
-    if (gang_.dedup() == proto::Gang::RACK && !named.empty())
-      offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
-    if (gang_.dedup() != proto::Gang::OFF && connection_->peer().rack != member_.rack()) {
-      const page::Prover prover(fingerprinter, member_.name(), connection_->peer().name);
-      for (const PageNumber page : named) offer.add_proofs(prover(source_->table().digest(page)));
-    }
-
-    const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
-    open->renamed = naming > 0;
+    proto::Offer offer = open_offer(named, std::exchange(zeros, {}), naming);
+    const std::shared_ptr<Open> open = find_open(offer.id());
     const proto::Accepted accepted = co_await call_with_fingerprints(offer, open->fingerprints);
     open_.erase(offer.id());
     context_->fingerprints.on_accepted(named.size(), open->pages_pulled);
@@ -229,7 +256,8 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
     if (no_delta_[open->pages[i]]) no_delta.push_back(i);
   }
   const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
-  const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
+  const Compression compression = co_await similarity_.choose(
+      wanted.size(), open->stands_alone ? Priority::kUrgent : priority_);
   open->uses_bases |= compression.encoder != nullptr;
   CodecPolicy::Reply job{.now = now()};
   const auto encode = [&] {

@@ -59,8 +59,9 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
     size_t bytes = 0;
     std::optional<Time> first_pull;
     Duration pull_time{};
-    bool renamed = false;     // after a collision of fingerprints
-    bool uses_bases = false;  // so they must not change until it has been accepted
+    bool renamed = false;       // after a collision of fingerprints
+    bool uses_bases = false;    // so they must not change until it has been accepted
+    bool stands_alone = false;  // for proto::OfferAgain, whose page can have no bases
     // By index, for the pages that were sent with bases and have not arrived yet.
     absl::flat_hash_map<uint32_t, SimilaritySender::Candidate> candidates;
   };
@@ -69,6 +70,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
   Task<proto::Pulled> make_reply(std::shared_ptr<Open> open, const proto::Pull& pull,
                                  net::Call& call);
+  proto::Offer offer_again(const proto::OfferAgain& request);
   void note(const proto::PullAck& ack);
 
   void take_back(Open& open, const IndexList& lacking_bases);
@@ -80,6 +82,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Task<> offer(std::vector<PageNumber> batch);
   Task<proto::Accepted> call_with_fingerprints(proto::Offer& offer,
                                                std::span<const page::Fingerprint> fingerprints);
+  proto::Offer open_offer(const std::vector<PageNumber>& named,
+                          const std::vector<PageNumber>& zeros, uint32_t naming);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
 
   const std::unique_ptr<PageSource> source_;

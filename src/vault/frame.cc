@@ -130,12 +130,12 @@ Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t pl
   header.label_tag = key.cipher->encrypt(header.nonce_of(Part::kLabel), authenticated,
                                          bytes.span().first(label_end).subspan(sizeof header));
   store_at(bytes.data(), header);
-  return {key, bytes, header.fingerprints};
+  return {key, bytes, label};
 }
 
 Frame Frame::check(const LogKey& key, Buffer bytes) {
-  const size_t pages = open(key, bytes).label.fingerprints.size();
-  return {key, std::move(bytes), pages};
+  const Label label = open(key, bytes).label;
+  return {key, std::move(bytes), label};
 }
 
 Frame::Contents Frame::unpack(const LogKey& key, const Buffer& bytes) {

@@ -49,7 +49,8 @@ struct Location {
   auto operator<=>(const Location&) const = default;
 };
 
-enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches };
+// A record has only a label. It says that those pages have crossed the core.
+enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches, kRecord };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
@@ -87,18 +88,23 @@ class Frame {
 
   const Buffer& bytes() const { return bytes_; }
   size_t pages() const { return pages_; }
+  Kind kind() const { return kind_; }
   Frame with_origin(Origin origin) const;
   // Both throw Error::kCorrupt.
   Contents unpack() const { return unpack(key_, bytes_); }
   Buffer unpack(Kind expected) const;
 
  private:
-  Frame(LogKey key, Buffer bytes, size_t pages)
-      : key_(std::move(key)), bytes_(std::move(bytes)), pages_(pages) {}
+  Frame(LogKey key, Buffer bytes, const Label& label)
+      : key_(std::move(key)),
+        bytes_(std::move(bytes)),
+        pages_(label.fingerprints.size()),
+        kind_(label.kind) {}
 
   LogKey key_;
   Buffer bytes_;
   size_t pages_;
+  Kind kind_;
 };
 
 }  // namespace gangway::vault

@@ -4,12 +4,12 @@
 
 namespace gangway::vault {
 
-ContentsSource FrameCache::frames_of(Log& log, Priority priority) {
-  return [this, &log, priority](Extent extent) { return contents_of(log, extent, priority); };
+ContentsSource FrameCache::before(ContentsSource source, LogId log) {
+  return std::bind_front(&FrameCache::contents_of, this, std::move(source), log);
 }
 
-Task<Frame::Contents> FrameCache::contents_of(Log& log, Extent extent, Priority priority) {
-  const std::pair place{log.id(), extent};
+Task<Frame::Contents> FrameCache::contents_of(ContentsSource source, LogId log, Extent extent) {
+  const std::pair place{log, extent};
   const auto known =
       std::ranges::find_if(entries_, [&](const auto& entry) { return entry->place == place; });
   if (known != entries_.end()) {
@@ -20,7 +20,7 @@ Task<Frame::Contents> FrameCache::contents_of(Log& log, Extent extent, Priority 
   }
   const std::shared_ptr<Entry> entry = entries_.front();
   const Semaphore::Permit permit = co_await entry->reading.acquire();
-  if (entry->contents.plain.empty()) entry->contents = co_await log.unpack(extent, priority);
+  if (entry->contents.plain.empty()) entry->contents = co_await source(extent);
   co_return entry->contents;
 }
 

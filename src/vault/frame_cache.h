@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "vault/log.h"
 #include "vault/page_reader.h"
 
 namespace gangway::vault {
@@ -12,7 +11,8 @@ namespace gangway::vault {
 // only.
 class FrameCache {
  public:
-  ContentsSource frames_of(Log& log, Priority priority);  // both must outlive it
+  // `source`, with this cache before it. `log` tells its frames from those of other sources.
+  ContentsSource before(ContentsSource source, LogId log);
 
  private:
   struct Entry {
@@ -21,7 +21,7 @@ class FrameCache {
     Frame::Contents contents;
   };
 
-  Task<Frame::Contents> contents_of(Log& log, Extent extent, Priority priority);
+  Task<Frame::Contents> contents_of(ContentsSource source, LogId log, Extent extent);
   void trim();
 
   std::list<std::shared_ptr<Entry>> entries_;  // the latest first

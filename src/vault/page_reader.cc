@@ -88,6 +88,14 @@ std::vector<Patch> read_patch_headers(Bytes headers, size_t pages) {
   return patches;
 }
 
+void move_bases(MutableBytes plain, size_t pages, const std::function<Extent(Extent)>& new_place) {
+  for (size_t i = 0; i < pages; ++i) {
+    uint8_t* const header = &plain[i * kPatchHeader];
+    if (const auto base = load<Location>(header))
+      store_at(header, Location::in(new_place(base.frame()), base.slot()));
+  }
+}
+
 Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,
                   Priority priority) {
   std::map<Extent, std::vector<Want>, std::greater<>> wanted;

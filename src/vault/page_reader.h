@@ -22,6 +22,8 @@ Buffer write_patches(std::span<const Patch> patches, Bytes pages);
 // Error::kCorrupt.
 Buffer patch_headers_of(const Frame::Contents& frame);
 std::vector<Patch> read_patch_headers(Bytes headers, size_t pages);
+// Changes such a frame's plain bytes, for bases whose frames have moved.
+void move_bases(MutableBytes plain, size_t pages, const std::function<Extent(Extent)>& new_place);
 
 using ContentsSource = std::function<Task<Frame::Contents>(Extent)>;
 

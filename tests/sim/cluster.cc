@@ -44,6 +44,8 @@ Task<> run_guest_host(Machine& machine) {
                            .boot_id = machine.boot_id(),
                            .arrivals_log = machine.arrivals_log(),
                            .guests = {.host = machine.name}};
+  // The page cache then spills at any step of a move, or never.
+  if (page::hash_text(machine.boot_id()) % 2 == 0) settings.cache_bytes = 16 * kPageSize;
   if (machine.has_libvirt) {
     settings.guests.libvirt_uri = "simulated";
     settings.libvirt = open_libvirt(machine);

@@ -4,47 +4,12 @@
 
 #include "ledger/rules/fetches.h"
 #include "proto/replica.pb.h"
+#include "transfer/buffer_sink.h"
 #include "transfer/page_codec.h"
 #include "transfer/page_receiver.h"
 
 namespace gangway::agent {
 namespace {
-
-// The pages of one frame.
-class FrameSink : public transfer::PageSink {
- public:
-  FrameSink(const proto::GuestDefinition& guest, size_t pages)
-      : tenant_(guest.tenant()),
-        dedup_domain_(ledger::dedup_domain_of(guest)),
-        table_(pages),
-        bytes_(pages * kPageSize) {
-    std::ranges::fill(bytes_.span(), 0);
-  }
-
-  const Buffer& bytes() const { return bytes_; }
-
-  std::string_view isolated_tenant() const override { return dedup_domain_; }
-  std::string_view tenant() const override { return tenant_; }
-  const page::DigestTable& table() const override { return table_; }
-  void write(std::span<const PageNumber> pages, Bytes from,
-             std::span<const page::Hashes> hashes) override {
-    for (size_t i = 0; i < pages.size(); ++i) {
-      page::copy_page(from.subspan(i * kPageSize), page::page_at(bytes_.span(), pages[i]));
-      table_.set(pages[i], hashes[i]);
-    }
-  }
-  void read(std::span<const PageNumber> pages, MutableBytes into) const override {
-    for (size_t i = 0; i < pages.size(); ++i)
-      page::copy_page(page::page_at(bytes_.span(), pages[i]), page::page_at(into, i));
-  }
-  std::shared_ptr<dedup::ResidentMemory> as_resident() const override { return nullptr; }
-
- private:
-  const std::string tenant_;
-  const std::string dedup_domain_;
-  page::DigestTable table_;
-  const Buffer bytes_;
-};
 
 // A frame must keep its size, since the image's maps name its extent. One of the efforts made it.
 // The last try is for a frame that another version of zstd has made.
@@ -85,8 +50,9 @@ Task<std::optional<vault::Frame>> OffRackCopy::receive(net::ConnectionPtr holder
   if (label.fingerprints.empty() || label.fingerprints.size() > vault::kMaxPagesInFrame)
     co_return std::nullopt;
 
-  FrameSink sink(guest_, label.fingerprints.size());
-  transfer::PageReceiver receiver(session_, sink, holder, "guest=" + guest_.name());
+  transfer::BufferSink sink(ledger::dedup_domain_of(guest_), label.fingerprints.size());
+  transfer::PageReceiver receiver(session_, sink, transfer::Keeping::kCache, holder,
+                                  "guest=" + guest_.name());
   receiver.pull_with([&](const proto::Pull& pull) -> Task<net::WithPayload<proto::Pulled>> {
     proto::PullFromFrame from_frame;
     *from_frame.mutable_frame() = frame;

@@ -70,7 +70,7 @@ TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
   for (int i = 0; i < 17; ++i) {  // the last is as deep as a patch can be
     const int block = i * 7 % 3;
     page[block * page::kDeltaBlock + i] ^= 1;
-    const Patch patch = builder.patch_for(0, 1 << block);
+    const Patch patch = builder.map().patch_for(0, 1 << block);
     const Buffer plain = write_patches({&patch, 1}, as_bytes(page));
     const Frame frame =
         Frame::make(writer_->log()->key(), {.kind = Kind::kPatches, .fingerprints = {1}},

@@ -1,0 +1,124 @@
+#include "dedup/page_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "page/compression.h"
+
+namespace gangway::dedup {
+namespace {
+
+using vault::Extent;
+using vault::kBlockSize;
+
+// Spilling begins at this share of the limit. The rest absorbs what a disk is too slow for, and the
+// arrival of another guest. journal/page-cache.md has the measurements.
+constexpr double kSpillFrom = 0.5;
+constexpr Duration kLookEvery = 100ms;  // at the limit, and at cordons
+
+Extent name_of(size_t number) { return Extent::at(number * kBlockSize, kBlockSize); }
+size_t number_of(Extent name) { return name.offset() / kBlockSize; }
+
+}  // namespace
+
+void CacheBudget::add(int64_t bytes) {
+  held_bytes += bytes;
+  if (on_borrowed) on_borrowed(held_bytes - std::min(held_bytes, own_bytes));
+  if (bytes < 0) freed.notify();
+}
+
+void PageCache::stop() {
+  if (std::exchange(stopped_, true) || !writer_) return;
+  spdlog::info("the page cache ends with {} in memory and {} on disk (drain={})",
+               format_bytes(held_bytes_),
+               format_bytes(spilled_.empty() ? 0 : spilled_.back().end()), writer_->log()->gang());
+  writer_->stop();
+  spill_due_.notify();
+}
+
+Extent PageCache::add(Entry entry) {
+  check_on_loop();
+  if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  if (!writer_) {
+    writer_ = make_writer_();
+    spawn("spilling the page cache",
+          [self = shared_from_this()] { return self->spill_when_due(); });
+  }
+  held_bytes_ += entry.packed.bytes.size();
+  budget_.add(entry.packed.bytes.size());
+  in_memory_.push_back(std::move(entry));
+  const Extent name = name_of(spilled_.size() + in_memory_.size() - 1);
+  if (should_spill()) spill_due_.notify();
+  return name;
+}
+
+Task<vault::Frame::Contents> PageCache::unpack(Extent frame, Priority priority) {
+  if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  const size_t number = number_of(frame);
+  if (number < spilled_.size())
+    co_return co_await writer_->log()->unpack(spilled_[number], priority);
+  const Entry entry = in_memory_.at(number - spilled_.size());
+  const auto decompress = [&] {
+    return page::decompress(Buffer::copy_of(entry.packed.bytes), entry.plain_size);
+  };
+  Buffer plain = co_await compute().run(decompress, priority);
+  co_return vault::Frame::Contents{entry.label.kind, entry.label.fingerprints.size(),
+                                   std::move(plain)};
+}
+
+Task<> PageCache::wait_for_room() {
+  while (!has_room() && !stopped_) {
+    spill_due_.notify();
+    co_await budget_.freed.wait(now() + kLookEvery);
+    if (budget_.failure && !has_room()) throw Error(*budget_.failure);
+  }
+}
+
+bool PageCache::should_spill() const {
+  return !in_memory_.empty() &&
+         (budget_.held_bytes > kSpillFrom * budget_.limit() || writer_->is_mirrored());
+}
+
+Task<> PageCache::spill_when_due() {
+  while (!stopped_) {
+    writer_->mirror_if_cordoned();
+    if (!should_spill()) {
+      co_await spill_due_.wait(now() + kLookEvery);
+      continue;
+    }
+    budget_.failure = co_await try_await(spill_oldest());
+    if (budget_.failure) co_await sleep(kLookEvery);
+    budget_.failure.reset();
+  }
+  // Giving back gigabytes takes longer than the loop can wait.
+  std::deque<Entry> entries = std::exchange(in_memory_, {});
+  co_await compute().run([&] { entries.clear(); });
+  budget_.add(-static_cast<int64_t>(std::exchange(held_bytes_, 0)));
+}
+
+Task<> PageCache::spill_oldest() {
+  co_await writer_->log()->wait_for_capacity();
+  const Entry& oldest = in_memory_.front();
+  const vault::Frame frame = co_await compute().run([&] { return frame_of(oldest); });
+  if (stopped_) co_return;
+  const size_t bytes = oldest.packed.bytes.size();
+  spilled_.push_back(writer_->append(frame));
+  in_memory_.pop_front();
+  held_bytes_ -= bytes;
+  budget_.add(-static_cast<int64_t>(bytes));
+}
+
+// In the log a patch names its base's real place, so that the log can be read without this cache.
+vault::Frame PageCache::frame_of(const Entry& entry) const {
+  const vault::LogKey& key = writer_->log()->key();
+  if (!entry.compress_to_spill)
+    return vault::Frame::make(key, entry.label, entry.packed.bytes, entry.plain_size);
+  const Buffer plain = Buffer::copy_of(entry.packed.bytes);
+  if (entry.label.kind == vault::Kind::kPatches) {
+    vault::move_bases(plain.span(), entry.label.fingerprints.size(),
+                      [&](Extent base) { return spilled_.at(number_of(base)); });
+  }
+  const Buffer packed = page::compress(plain, page::Effort::kQuick);
+  return vault::Frame::make(key, entry.label, packed.span(), plain.size());
+}
+
+}  // namespace gangway::dedup

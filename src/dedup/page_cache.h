@@ -1,0 +1,70 @@
+#pragma once
+
+#include "replication/writer.h"
+#include "vault/arena.h"
+
+namespace gangway::dedup {
+
+// The memory that all page caches of one host share. Loop only.
+struct CacheBudget {
+  uint64_t own_bytes = 0;                 // a part of the daemon's memory
+  std::function<uint64_t()> spare_bytes;  // what guests may have on this host, and do not
+  // Is told how much the caches hold beyond `own_bytes`. Without it they hold no more.
+  std::function<void(uint64_t)> on_borrowed = nullptr;
+  uint64_t held_bytes = 0;
+  std::optional<Error> failure;  // of the latest try to spill
+  CondVar freed;
+
+  uint64_t limit() const { return own_bytes + (on_borrowed ? spare_bytes() : 0); }
+  void add(int64_t bytes);
+};
+
+// Keeps the pages that crossed the core to this host and are in no image, until their gang ends. So
+// they need not cross again after their guests have overwritten them. See docs/vault.md. Loop only.
+//
+// Frames stay in memory, as they arrived. When memory runs short, the oldest *spill* into a log of
+// the vault, which is neither synced nor mirrored. A cordoned host may soon be switched off, so it
+// spills all of them, and gives that log a mirror.
+class PageCache : public std::enable_shared_from_this<PageCache> {
+ public:
+  struct Entry {
+    vault::Frame::Label label;
+    vault::Arena::Piece packed;
+    size_t plain_size = 0;
+    bool compress_to_spill = false;  // it came in a form that cannot be read alone
+  };
+
+  // `make_writer` is called for the first frame. The budget must outlive the loop.
+  PageCache(CacheBudget& budget, std::function<std::shared_ptr<replication::Writer>()> make_writer)
+      : budget_(budget), make_writer_(std::move(make_writer)) {}
+  void stop();  // and frees the memory
+
+  vault::Arena::Piece copy_in(Bytes packed) { return arena_.copy(packed); }  // any thread
+  // The extent only names the frame in this cache. A patch's base must have such an extent too.
+  vault::Extent add(Entry entry);
+  Task<vault::Frame::Contents> unpack(vault::Extent frame, Priority priority);  // as Log::unpack()
+
+  bool has_room() const { return budget_.held_bytes <= budget_.limit(); }
+  Task<> wait_for_room();  // throws if there is none, and the disk takes nothing
+
+  const replication::Writer* writer() const { return writer_.get(); }  // null while it is empty
+  bool has_spilled_all() const { return in_memory_.empty(); }
+
+ private:
+  bool should_spill() const;
+  Task<> spill_when_due();
+  Task<> spill_oldest();
+  vault::Frame frame_of(const Entry& entry) const;
+
+  CacheBudget& budget_;
+  const std::function<std::shared_ptr<replication::Writer>()> make_writer_;
+  std::shared_ptr<replication::Writer> writer_;
+  vault::Arena arena_;
+  std::vector<vault::Extent> spilled_;  // where the first frames lie in the log
+  std::deque<Entry> in_memory_;         // the others
+  uint64_t held_bytes_ = 0;
+  CondVar spill_due_;
+  bool stopped_ = false;
+};
+
+}  // namespace gangway::dedup

@@ -1,0 +1,167 @@
+#include "transfer/page_keeper.h"
+
+#include "page/compression.h"
+
+namespace gangway::transfer {
+namespace {
+
+using vault::Location;
+
+// Decides which pages are kept as patches, and returns what their frame holds. Nobody else changes
+// the map's entries for these pages while their offer is open.
+Buffer contents_of(WrittenPages& written, const vault::PageMap& map) {
+  const dedup::VerifiedPages& pages = written.pages;
+  if (pages.changes.empty()) return pages.bytes;
+  for (size_t k = 0; k < pages.size(); ++k)
+    written.patches.push_back(map.patch_for(written.numbers[k], pages.changes[k]));
+  written.label.kind = vault::Kind::kPatches;
+  return vault::write_patches(written.patches, pages.bytes.span());
+}
+
+vault::Patch patch_of(const WrittenPages& written, size_t k) {
+  return written.patches.empty() ? vault::Patch() : written.patches[k];
+}
+
+class ImageKeeper : public PageKeeper {
+ public:
+  ImageKeeper(dedup::DedupSession& session, const PageSink& sink)
+      : session_(session),
+        resident_(store_.add_resident(sink.as_resident())),
+        tenant_(store_.id_of_tenant(sink.tenant())),
+        image_(writer_, sink.table().size()) {}
+
+  Task<bool> wait_for_room(Priority priority) override {
+    const bool waits = !writer_->has_capacity();
+    co_await writer_->wait_for_capacity(priority);
+    co_return waits;
+  }
+  Task<bool> give_way_to_recoveries() override { return writer_->give_way_to_recoveries(); }
+
+  // An image lies in one log, so what comes from anywhere else is stored there too.
+  Presence find(page::Fingerprint fingerprint, bool& saw_failure) override {
+    if (const Location location = store_.find_stored(fingerprint, tenant_).location) {
+      if (!writer_->lost().contains(location.frame())) return Presence::kToCopy;
+      store_.evict(fingerprint, tenant_);
+      saw_failure = true;
+    }
+    return store_.find(fingerprint).is_fast ? Presence::kToStore : Presence::kAbsent;
+  }
+  std::vector<Location> find_stored(
+      const dedup::VerifiedPages& pages,
+      std::span<const page::Fingerprint> fingerprints) const override {
+    std::vector<Location> locations;
+    for (size_t k = 0; k < pages.size(); ++k) {
+      const auto [location, tag] = store_.find_stored(fingerprints[pages.which[k]], tenant_);
+      if (!location || tag != pages.hashes[k].tag.low || writer_->lost().contains(location.frame()))
+        return {};
+      locations.push_back(location);
+    }
+    return locations;
+  }
+
+  void prepare(WrittenPages& written) const override {
+    const Buffer plain = contents_of(written, image_.map());
+    Buffer packed = written.pages.packed;
+    if (packed.empty()) packed = page::compress(plain, page::Effort::kQuick);
+    written.frame = vault::Frame::make(key_, written.label, packed.span(), plain.size());
+  }
+  void keep(WrittenPages& written, std::span<const Location> locations) override {
+    if (written.frame && session_.is_sharing()) {
+      store_.add_own(writer_->log(), locations[0].frame(), written.label, written.pages.hashes,
+                     resident_, written.numbers, tenant_);
+    }
+    for (size_t k = 0; k < written.numbers.size(); ++k) {
+      image_.set(written.numbers[k], locations[k], patch_of(written, k));
+      if (!written.frame)
+        store_.note_placed(written.label.fingerprints[k], resident_, written.numbers[k]);
+    }
+  }
+  void note_zero(PageNumber page) override { image_.set(page, {}); }
+
+  bool has(PageNumber page) const override { return !!image_.map().locations()[page]; }
+  Task<> read(PageNumber page, MutableBytes into) const override { return image_.read(page, into); }
+  replication::ImageBuilder* image() override { return &image_; }
+
+ private:
+  dedup::DedupSession& session_;
+  dedup::LocalPageStore& store_ = session_.store();
+  const std::shared_ptr<replication::Writer> writer_ = session_.writer();
+  const vault::LogKey key_ = writer_->log()->key();
+  const dedup::ResidentId resident_;
+  const dedup::TenantId tenant_;
+  replication::ImageBuilder image_;
+};
+
+class CacheKeeper : public PageKeeper {
+ public:
+  CacheKeeper(dedup::DedupSession& session, const PageSink& sink)
+      : session_(session),
+        resident_(store_.add_resident(sink.as_resident())),
+        map_(sink.table().size()) {}
+
+  // A paused guest's pages are few, and never wait.
+  Task<bool> wait_for_room(Priority priority) override {
+    if (priority == Priority::kUrgent || cache_.has_room()) co_return false;
+    co_await cache_.wait_for_room();
+    co_return true;
+  }
+  Task<bool> give_way_to_recoveries() override { co_return false; }
+
+  Presence find(page::Fingerprint fingerprint, bool& /*saw_failure*/) override {
+    return store_.find(fingerprint).is_fast ? Presence::kToCopy : Presence::kAbsent;
+  }
+  std::vector<Location> find_stored(const dedup::VerifiedPages& /*pages*/,
+                                    std::span<const page::Fingerprint> /*all*/) const override {
+    return {};
+  }
+
+  void prepare(WrittenPages& written) const override {
+    if (written.label.origin == vault::Origin::kRack) return;
+    vault::Frame::Label record = written.label;
+    record.kind = vault::Kind::kRecord;
+    written.frame = vault::Frame::make(key_, record, {}, 0);
+    const Buffer plain = contents_of(written, map_);
+    const Buffer& packed = written.pages.packed;
+    written.cached = {
+        .label = {.kind = written.label.kind, .fingerprints = std::move(record.fingerprints)},
+        .packed = cache_.copy_in((packed.empty() ? plain : packed).span()),
+        .plain_size = plain.size(),
+        .compress_to_spill = packed.empty()};
+  }
+  void keep(WrittenPages& written, std::span<const Location> /*of_record*/) override {
+    std::optional<vault::Extent> frame;
+    if (written.cached) frame = cache_.add(std::move(*written.cached));
+    for (size_t k = 0; k < written.numbers.size(); ++k)
+      map_.set(written.numbers[k], frame ? Location::in(*frame, k) : Location(),
+               patch_of(written, k));
+    if (session_.is_sharing())
+      store_.add_arrived(written.label.fingerprints, resident_, written.numbers, frame);
+  }
+  void note_zero(PageNumber page) override { map_.set(page, {}); }
+
+  bool has(PageNumber page) const override { return !!map_.locations()[page]; }
+  Task<> read(PageNumber page, MutableBytes into) const override {
+    const auto unpack = [this](vault::Extent frame) {
+      return cache_.unpack(frame, Priority::kUrgent);
+    };
+    return vault::read_pages(map_.locations().subspan(page, 1), into, unpack, Priority::kUrgent);
+  }
+
+ private:
+  dedup::DedupSession& session_;
+  dedup::LocalPageStore& store_ = session_.store();
+  dedup::PageCache& cache_ = session_.cache();
+  const vault::LogKey key_ = session_.writer()->log()->key();
+  const dedup::ResidentId resident_;
+  vault::PageMap map_;
+};
+
+}  // namespace
+
+std::unique_ptr<PageKeeper> make_keeper(Keeping keeping, dedup::DedupSession& session,
+                                        const PageSink& sink) {
+  if (keeping == Keeping::kImage) return std::make_unique<ImageKeeper>(session, sink);
+  return std::make_unique<CacheKeeper>(session, sink);
+}
+
+}  // namespace gangway::transfer

@@ -5,10 +5,11 @@
 namespace gangway::net {
 namespace {
 
-constexpr size_t kMaxChunkBytes = kMiB;
+// A frame of pages fits, even uncompressed. Otherwise its last bytes would cost a second grant.
+constexpr size_t kMaxChunkBytes = kMiB + 64 * kKiB;
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
 constexpr size_t kMaxGrantsInFlight = 12;
-constexpr size_t kMaxBytesInGrant = 1000 * kKiB;
+constexpr size_t kMaxBytesInGrant = kMiB + 32 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
 constexpr Duration kRenewAfter = 500ms;
 constexpr Duration kRenewAgain = 100ms;  // after a failure

@@ -13,6 +13,8 @@ namespace gangway::net {
 namespace {
 
 constexpr size_t kReadAhead = 128 * kKiB;
+// Ciphertext goes to the kernel in slices of this size, while it is still in the core's cache.
+constexpr size_t kSlice = 128 * kKiB;
 constexpr size_t kMaxTurn = 512 * kKiB;  // that one busy peer may keep the loop for
 constexpr size_t kMinBytesOffloaded = 64 * kKiB;
 constexpr size_t kMaxLowWater = 512 * kKiB;
@@ -191,8 +193,23 @@ Task<> TlsStream::send(std::vector<Buffer> pieces) {
   size_t size = 0;
   for (const Buffer& piece : pieces) size += piece.size();
   const auto encrypt_and_flush = [&] {
-    ciphertext_.reserve(ciphertext_.size() + size + (size / kRecordSize + 2) * kRecordOverhead);
-    for (const Buffer& piece : pieces) write(piece.span());
+    const auto reserve_for = [&](size_t bytes) {
+      ciphertext_.reserve(ciphertext_.size() + bytes + (bytes / kRecordSize + 2) * kRecordOverhead);
+    };
+    reserve_for(std::min(size, kSlice));
+    size_t done = 0;
+    bool is_blocked = false;
+    for (const Buffer& piece : pieces) {
+      for (Bytes rest = piece.span(); !rest.empty();) {
+        const size_t count = std::min(rest.size(), kSlice - done % kSlice);
+        write(rest.first(count));
+        rest = rest.subspan(count);
+        done += count;
+        if (done % kSlice != 0 || is_blocked) continue;
+        is_blocked = !send_ciphertext();
+        if (is_blocked) reserve_for(size - done);
+      }
+    }
     flush();
   };
   traffic.add(size);
@@ -228,6 +245,12 @@ void TlsStream::encrypt(Bytes bytes) {
 bool TlsStream::flush() {
   encrypt(as_bytes(plaintext_));
   plaintext_.clear();
+  if (!send_ciphertext()) return false;
+  if (ciphertext_.capacity() > kRecordSize) ciphertext_.shrink_to_fit();
+  return true;
+}
+
+bool TlsStream::send_ciphertext() {
   while (ciphertext_sent_ < ciphertext_.size()) {
     const ssize_t count = ::send(socket_.native_handle(), &ciphertext_[ciphertext_sent_],
                                  ciphertext_.size() - ciphertext_sent_, MSG_NOSIGNAL);
@@ -237,7 +260,6 @@ bool TlsStream::flush() {
   }
   ciphertext_sent_ = 0;
   ciphertext_.clear();
-  if (ciphertext_.capacity() > kRecordSize) ciphertext_.shrink_to_fit();
   return true;
 }
 

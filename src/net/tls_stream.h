@@ -55,6 +55,7 @@ class TlsStream {
   Task<> offload(std::function<void()> work);
   Task<> returned();
   void encrypt(Bytes bytes);
+  bool send_ciphertext();  // whether the kernel has taken it all
   Task<> wait_for(asio::socket_base::wait_type readiness);
   Task<> recover_from(int result);
 

@@ -13,7 +13,6 @@ _STEPS = {
 }
 # On 32 cores. journal/tuning-virsh.md has the trials.
 _BEST = {
-    ("domains", 20e9): Settings(8, 4, 1),
     ("domains", 2e9): Settings(8, 2, 2),
     ("domains-alike", 1e9): Settings(8, 2, 3),
     ("fleet", 2e9): Settings(32, 2, 1),

@@ -85,7 +85,9 @@ class Cluster:
                 self.unmeasured.append(_UNMEASURED_AS_ROOT)
                 settings = dataclasses.replace(settings, user="root")
         for host in self.hosts.values():
-            host.on_start = functools.partial(cgroups.put_in_slice, layout, "system")
+            # Control hosts are machines of their own, which a hundred busy hosts cannot starve.
+            group = "system" if host.rack else "control"
+            host.on_start = functools.partial(cgroups.put_in_slice, layout, group)
         for name in names:
             site = self.network.site_of(name)
             if self.guest_network:

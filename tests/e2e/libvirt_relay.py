@@ -7,7 +7,7 @@ import struct
 import threading
 
 CALL_WITH_FDS = 4  # a type of libvirt's messages
-LOOK_UP, RESUME, LIST, FINISH, CONFIRM = 24, 28, 273, 306, 307  # some of its procedures
+LOOK_UP, RESUME, LIST, FINISH, CONFIRM = 24, 28, 344, 306, 307  # some of its procedures
 
 
 def relay_calls(lab, fleet, host, change):

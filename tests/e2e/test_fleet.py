@@ -2,8 +2,11 @@
 
 import contextlib
 import json
+import os
+import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -47,3 +50,44 @@ def test_all_domains_move_although_storage_is_slow_and_other_hosts_hang(lab):
     assert {vm["host"] for vm in lab.vms().values()} <= {"r02-h01", "r02-h02"}
     report = json.loads(lab.gangway("drains", "report", "--json").stdout)
     assert report["drain"]["moves"]["aborted"] == 0
+
+
+def cpu_seconds(pid):
+    """Of all its threads, also those that have ended. /proc has that only in whole ticks."""
+    return time.clock_gettime((~pid << 3) | 2)  # as clock_getcpuclockid() makes it
+
+
+def hashing_seconds(pid):
+    """By thread. Only the background hasher's have the lowest priority."""
+    seconds = {}
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            if os.getpriority(os.PRIO_PROCESS, int(task.name)) == 19:
+                seconds[task] = int((task / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
+
+
+@pytest.mark.long
+def test_an_idle_host_of_twenty_domains_costs_next_to_nothing(lab):
+    seconds = 65  # longer than any of the daemon's periods
+    start_tiny(lab, 40, hosts=(2, 2))
+    # strace costs time, so one host is traced and its twin is timed.
+    daemon, libvirtd = lab.hosts()["r01-h02"]["pid"], libvirtd_of(lab, "r01-h02")
+    log = lab.folder / "calls"
+    with traced(lab.hosts()["r01-h01"]["pid"], log, "-s16", "--trace=%file,write"):
+        before, hashed = (cpu_seconds(daemon), cpu_seconds(libvirtd)), hashing_seconds(daemon)
+        at_first = sum(hashed.values())
+        for _ in range(seconds):
+            time.sleep(1)
+            hashed |= hashing_seconds(daemon)
+        own = cpu_seconds(daemon) - before[0] - (sum(hashed.values()) - at_first)
+        libvirts = cpu_seconds(libvirtd) - before[1]
+    calls = log.read_text()
+    to_libvirt = len(re.findall(r'write\(\d+, "(?:\\x..){4}\\x20\\x00\\x80', calls))
+    to_storage = calls.count(str(lab.layout.guests / "nfs"))
+    print(
+        f"gangwayd {own / seconds:.3%}, libvirtd {libvirts / seconds:.3%}; calls a second:"
+        f" {to_libvirt / seconds:.2f} to libvirt, {to_storage / seconds:.2f} to storage"
+    )
+    assert 0 < to_libvirt < seconds and to_storage < seconds
+    assert own + libvirts < 0.005 * seconds

@@ -13,7 +13,8 @@ using guest::DomainHost;
 
 // For what has no event: a snapshot, a change of autostart, or a libvirtd that hangs.
 constexpr Duration kListInterval = 2s;
-// A domain's needs also depend on its storage. Its XML costs libvirtd far more than a list does.
+// A domain's needs also depend on its storage, which has no events. A reading costs about a dozen
+// calls to each of the two, so an old one is repeated only for somebody who asks.
 constexpr Duration kReadInterval = 1min;
 constexpr Duration kReadPatience = 1s;      // one slow domain must not hold up the whole answer
 constexpr Duration kWhileArriving = 500ms;  // the end of an incoming job has no event
@@ -59,7 +60,7 @@ Task<> Inventory::run(std::function<void(uint64_t)> publish) {
   });
   for (bool failing = false;; co_await sleep(kBetweenLooks)) {
     is_look_wanted_ = false;
-    const auto error = co_await try_await(look());
+    const auto error = co_await try_await(look(Old::kKeep));
     if (error) publish_(current().digest() ^ 2);  // so the coordinator asks, and hears the error
     if (std::exchange(failing, error.has_value()) != failing)
       error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
@@ -82,14 +83,16 @@ void Inventory::note_changed(const std::string& uuid) {
   changed_.notify();
 }
 
-Task<proto::Inventory> Inventory::look() {
+Task<proto::Inventory> Inventory::look(Old old) {
   co_await list();
   std::set<std::string> due;
   for (const auto& [uuid, entry] : entries_) {
     const Motion motion = entry.listed.motion;
     if (motion == Motion::kShutOff || motion == Motion::kArriving) continue;
     const bool is_settling = entry.definition && files_.find(uuid) != nullptr;
-    if (now() >= entry.next_reading && !is_settling) due.insert(uuid);
+    const bool is_due =
+        old == Old::kKeep ? entry.next_reading == Time::min() : now() >= entry.next_reading;
+    if (is_due && !is_settling) due.insert(uuid);
   }
   for (const auto& instance : guests_.all()) {
     const std::string& uuid = instance->definition().libvirt().uuid();

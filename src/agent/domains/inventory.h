@@ -22,7 +22,8 @@ class Inventory {
   // Never returns. `publish` is told the digest after each look.
   Task<> run(std::function<void(uint64_t)> publish);
   void note_changed(const std::string& uuid);  // or all, if that is empty
-  Task<proto::Inventory> look();
+  enum class Old { kKeep, kReadAgain };        // a description with no sign of a change
+  Task<proto::Inventory> look(Old old = Old::kReadAgain);
   // As in Inventory.Fence, for as long as that move has a file.
   void set_doubt(MoveId move, const std::string& text) {
     if (std::exchange(doubts_[move], text) != text) note_changed("");

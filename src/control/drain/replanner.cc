@@ -10,6 +10,7 @@ constexpr Duration kSurveyWait = 1s;
 constexpr double kPatienceForHashing = 0.05;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
+constexpr Duration kRefreshAgain = 20s;
 constexpr size_t kWorthCorrecting = 30;  // guests for each destination
 
 }  // namespace
@@ -131,6 +132,17 @@ PlanRequest Replanner::plan_request() const {
   return request;
 }
 
+// An idle host does not read its domains again, and none may be refused for what it once needed.
+void Replanner::refresh(const std::string& source) {
+  Time& next = next_refresh_[source];
+  if (now() < next) return;
+  next = now() + kRefreshAgain;
+  state_.start_task("looking at " + source, [this, source]() -> Task<> {
+    co_await cluster_.inventory.look_at(source);
+    state_.invalidate_plan();
+  });
+}
+
 void Replanner::adopt(const Plan& plan) {
   for (auto& [rack, source] : state_.sources) {
     source.queue.remove_if(
@@ -158,6 +170,7 @@ void Replanner::adopt(const Plan& plan) {
       entry.may_fit_later = may_fit_later;
       if (entry.destination.empty()) {
         last_.left_out += !pause_unfit;
+        if (entry.is_domain) refresh(entry.source);
       } else {
         if (retries) state_.survey.hosts().ask_again(entry.name, entry.destination);
         state_.use_rack(move.destination_rack());

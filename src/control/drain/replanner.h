@@ -26,6 +26,7 @@ class Replanner {
   void consider_planning();
   Task<> plan();
   PlanRequest plan_request() const;
+  void refresh(const std::string& source);
   void adopt(const Plan& plan);
 
   DrainState& state_;
@@ -34,7 +35,8 @@ class Replanner {
 
   std::optional<Time> surveying_since_;
   Time next_survey_;
-  uint64_t news_of_hosts_ = 0;  // that the last step knew of
+  std::map<std::string, Time> next_refresh_;  // by source
+  uint64_t news_of_hosts_ = 0;                // that the last step knew of
 
   struct LastPlan {
     size_t waiting = 0;  // these two as it began

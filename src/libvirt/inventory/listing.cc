@@ -39,14 +39,12 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   add_foresight(connection, xml.offered, xml.next, domain);
 }
 
-}  // namespace
-
-Motion motion_of(const DomainHandle& domain) {
-  const auto [state, reason] = state_of(domain.get());
+Motion motion_in(DomainState known, virDomainPtr domain) {
+  const auto [state, reason] = known;
   const bool is_paused = state == VIR_DOMAIN_PAUSED;
   if (state == VIR_DOMAIN_SHUTOFF) return Motion::kShutOff;
   if ((is_paused && reason == VIR_DOMAIN_PAUSED_STARTING_UP) ||
-      is_arriving(virDomainGetName(domain.get()))) {
+      is_arriving(virDomainGetName(domain))) {
     return Motion::kArriving;
   }
   if (state == VIR_DOMAIN_RUNNING || state == VIR_DOMAIN_BLOCKED) return Motion::kRuns;
@@ -54,20 +52,29 @@ Motion motion_of(const DomainHandle& domain) {
     return Motion::kSuspended;
   if (is_paused && reason == VIR_DOMAIN_PAUSED_IOERROR) return Motion::kDiskError;
   // An arrival that has just ended has no status either.
-  return check(virDomainIsActive(domain.get())) != 0 ? Motion::kPausedOtherwise : Motion::kShutOff;
+  return check(virDomainIsActive(domain)) != 0 ? Motion::kPausedOtherwise : Motion::kShutOff;
 }
 
+}  // namespace
+
+Motion motion_of(const DomainHandle& domain) {
+  return motion_in(state_of(domain.get()), domain.get());
+}
+
+// One call gives every domain with its state. libvirt needs neither a job nor QEMU for that.
 std::vector<DomainHost::Listed> list(virConnectPtr connection) {
-  const std::vector<DomainHandle> domains = list_domains(connection, 0);
-  std::set<std::string> stopped;
-  for (const DomainHandle& each : list_domains(connection, VIR_CONNECT_LIST_DOMAINS_SHUTOFF))
-    stopped.insert(uuid_of(each.get()));
+  virDomainStatsRecordPtr* records = nullptr;
+  const size_t count =
+      check(virConnectGetAllDomainStats(connection, VIR_DOMAIN_STATS_STATE, &records, 0));
+  const auto owned = own(records, virDomainStatsRecordListFree);
   std::vector<DomainHost::Listed> listed;
-  for (const DomainHandle& domain : domains) {
-    const std::string uuid = uuid_of(domain.get());
+  for (const virDomainStatsRecord* record : std::span(records, count)) {
+    DomainState state;
+    check(virTypedParamsGetInt(record->params, record->nparams, "state.state", &state.state));
+    check(virTypedParamsGetInt(record->params, record->nparams, "state.reason", &state.reason));
     try {
-      listed.push_back({uuid, virDomainGetName(domain.get()),
-                        stopped.contains(uuid) ? Motion::kShutOff : motion_of(domain)});
+      listed.push_back(
+          {uuid_of(record->dom), virDomainGetName(record->dom), motion_in(state, record->dom)});
     } catch (const Error& error) {
       if (error.kind() != Error::kNotFound) throw;  // or else it has just gone
     }

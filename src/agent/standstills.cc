@@ -11,6 +11,7 @@ using Pause = guest::LocalGuest::Pause;
 using Reasons = std::map<std::string, Standstill::Why>;  // by guest
 
 constexpr Duration kLookEvery = 250ms;
+constexpr Duration kLookWhileAllRun = 1s;
 constexpr Duration kWorthTelling = 3s;  // far longer than a move's usual pause
 
 std::optional<Standstill::Why> why_still(guest::LocalGuest& instance, const Domains* domains) {
@@ -55,7 +56,8 @@ Reasons find_reasons(const LocalGuests& guests, const GuestReconciler& reconcile
 
 Task<> report_standstills(rack::Member& member, const LocalGuests& guests,
                           const GuestReconciler& reconciler, const Domains* domains) {
-  for (std::map<std::string, Time> since;; co_await sleep(kLookEvery)) {
+  for (std::map<std::string, Time> since;;
+       co_await sleep(since.empty() ? kLookWhileAllRun : kLookEvery)) {
     const Reasons reasons = find_reasons(guests, reconciler, domains);
     std::erase_if(since, [&](const auto& entry) { return !reasons.contains(entry.first); });
     std::set<std::pair<Standstill::Why, uint32_t>> lasting;

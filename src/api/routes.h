@@ -4,6 +4,7 @@
 
 #include "api/server.h"
 #include "base/json.h"
+#include "base/pool.h"
 
 namespace gangway::api {
 
@@ -22,7 +23,9 @@ class Routes {
       In in;
       fill(in, pattern, request);
       const Out out = co_await handler(std::move(in), request);
-      co_return Response{"application/json", print_json(to_json(out)) + "\n"};
+      // A fleet's list would hold up the loop for long enough to end the coordinator's term.
+      const auto print = [&] { return print_json(to_json(out)) + "\n"; };
+      co_return Response{"application/json", co_await blocking().run(print)};
     });
   }
 

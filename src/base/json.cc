@@ -65,14 +65,16 @@ Json values_of(const Message& message, const Field* field) {
 }  // namespace
 
 Json to_json(const Message& message) {
-  Json object = Json::object();
+  // An ordered object copies all its values as it grows, and searches them for each new key.
+  Json::object_t object;
+  object.reserve(message.GetDescriptor()->field_count());
   for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
     const Field* field = message.GetDescriptor()->field(i);
     if (field->is_repeated()) {
-      object[field->name()] = values_of(message, field);
+      object.emplace_back(field->name(), values_of(message, field));
     } else if (field->containing_oneof() == nullptr ||
                message.GetReflection()->HasField(message, field)) {
-      object[field->name()] = value_of(message, field, 0);
+      object.emplace_back(field->name(), value_of(message, field, 0));
     }
   }
   return object;

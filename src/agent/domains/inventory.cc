@@ -12,7 +12,7 @@ namespace {
 using guest::DomainHost;
 
 // For what has no event: a snapshot, a change of autostart, or a libvirtd that hangs.
-constexpr Duration kListInterval = 2s;
+constexpr Duration kListInterval = 4s;
 // A domain's needs also depend on its storage, which has no events. A reading costs about a dozen
 // calls to each of the two, so an old one is repeated only for somebody who asks.
 constexpr Duration kReadInterval = 1min;

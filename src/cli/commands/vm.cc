@@ -67,7 +67,8 @@ void show_started(Invocation& invocation, const api::VmList& list, std::string w
     }
     invocation.status = kError;
   }
-  invocation.show(to_json(list)["vms"], words + counted(running, "guest") + " running.");
+  invocation.show(invocation.json ? std::move(to_json(list)["vms"]) : Json(),
+                  words + counted(running, "guest") + " running.");
 }
 
 api::VmNames names_in(const Options& options) {

@@ -16,17 +16,19 @@ uint64_t log_bytes_for(size_t pages, size_t zero_pages) {
   return pages * kBytesForPage + (pages + zero_pages) * 2 * vault::kMapEntrySize;
 }
 
-proto::Allowance make_allowance(std::string_view key, uint64_t transfer, uint64_t bytes) {
+proto::Allowance make_allowance(std::string_view key, uint32_t transfer, uint64_t bytes) {
   proto::Allowance allowance;
   allowance.set_transfer(transfer);
   allowance.set_bytes(bytes);
-  allowance.set_ticket(ledger::make_ticket(key, kSeed, std::array{transfer, bytes}));
+  const std::string ticket =
+      ledger::make_ticket(key, kSeed, std::array<uint64_t, 2>{transfer, bytes});
+  allowance.set_ticket(load<uint64_t>(as_bytes(ticket).data()));
   return allowance;
 }
 
 bool is_genuine(const proto::Allowance& allowance, std::string_view key) {
-  return ledger::is_ticket_for(allowance.ticket(), key, kSeed,
-                               std::array{allowance.transfer(), allowance.bytes()});
+  return !key.empty() && make_allowance(key, allowance.transfer(), allowance.bytes()).ticket() ==
+                             allowance.ticket();
 }
 
 std::optional<proto::Allowance> AllowanceMaker::for_offer(size_t pages, size_t zero_pages) {

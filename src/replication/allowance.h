@@ -12,7 +12,7 @@ namespace gangway::replication {
 uint64_t log_bytes_for(size_t pages, size_t zero_pages = 0);
 
 // `key` is the destination's ticket key, which that host never learns.
-proto::Allowance make_allowance(std::string_view key, uint64_t transfer, uint64_t bytes);
+proto::Allowance make_allowance(std::string_view key, uint32_t transfer, uint64_t bytes);
 bool is_genuine(const proto::Allowance& allowance, std::string_view key);
 
 // Makes the allowances of one move. Each goes well ahead, so few offers need one.

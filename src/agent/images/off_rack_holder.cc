@@ -93,7 +93,8 @@ Task<proto::FrameOffered> Holder::offer(const proto::OfferFrame& request, net::C
   offer.set_attempt(request.attempt());
   offer.set_ticket(ledger::make_ticket(copy.ticket_key(), fingerprinter.seed(), fingerprints));
   *offer.mutable_allowance() = replication::make_allowance(
-      copy.ticket_key(), request.frame().log() + request.frame().extent(),
+      copy.ticket_key(),
+      page::hash_text(std::to_string(request.frame().extent()), request.frame().log()),
       replication::log_bytes_for(pages.size()));
   reply.set_check(table.check(pages).bytes.data(), transfer::kCheckBytes);
   reply.mutable_label()->Assign(frame.label.fingerprints.begin(), frame.label.fingerprints.end());

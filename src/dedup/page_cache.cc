@@ -15,8 +15,11 @@ using vault::kBlockSize;
 constexpr double kSpillFrom = 0.5;
 constexpr Duration kLookEvery = 100ms;  // at the limit, and at cordons
 
-Extent name_of(size_t number) { return Extent::at(number * kBlockSize, kBlockSize); }
-size_t number_of(Extent name) { return name.offset() / kBlockSize; }
+// A frame's name lies beyond the end of any log, since a spilled patch names its base's real place.
+Extent name_of(size_t number) {
+  return Extent::at(vault::kMaxLogBytes + number * kBlockSize, kBlockSize);
+}
+size_t number_of(Extent name) { return (name.offset() - vault::kMaxLogBytes) / kBlockSize; }
 
 }  // namespace
 
@@ -53,6 +56,7 @@ Extent PageCache::add(Entry entry) {
 
 Task<vault::Frame::Contents> PageCache::unpack(Extent frame, Priority priority) {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  if (frame < name_of(0)) co_return co_await writer_->log()->unpack(frame, priority);
   const size_t number = number_of(frame);
   if (number < spilled_.size())
     co_return co_await writer_->log()->unpack(spilled_[number], priority);

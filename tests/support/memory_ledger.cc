@@ -119,6 +119,7 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
     proto::GangAccess::Host& host = *reply.add_hosts();
     host.set_name(name);
     host.set_address(record.address());
+    host.set_cordoned(cordoned.contains(name));
     for (const auto& [guest_name, guest] : guests)
       ledger::permit_fetches(guest, request.gang(), host);
     for (const auto& [id, move] : moves) {

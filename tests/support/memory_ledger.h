@@ -26,6 +26,7 @@ class MemoryLedger {
   std::map<std::string, proto::HoldsRecord> holds;  // likewise
   bool stores_holds = true;
   std::set<std::string> open_gangs;
+  std::set<std::string> cordoned;            // hosts
   std::map<std::string, proto::Gang> gangs;  // the terms of those
   std::set<std::string> denied_keys;         // to these hosts
   std::set<std::string> unheard;             // hosts whose calls about guests fail

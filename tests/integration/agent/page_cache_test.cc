@@ -1,0 +1,265 @@
+// Transfers that build no image, as those of domains. The test plays the move at both ends.
+#include "dedup/service.h"
+#include "replication/service.h"
+#include "support/members.h"
+#include "support/pages.h"
+#include "transfer/buffer_sink.h"
+#include "transfer/page_receiver.h"
+#include "transfer/page_sender.h"
+
+namespace gangway::transfer {
+namespace {
+
+constexpr size_t kPages = 600;
+const std::string kContent = pages_from(1, kPages);
+
+class Source : public PageSource {
+ public:
+  explicit Source(const std::string& content) { write(content); }
+  void write(const std::string& content) {
+    stale_.set();
+    memory_.write(page::members_of(stale_), as_bytes(content), page::hash_pages(as_bytes(content)));
+  }
+
+  std::string_view tenant() const override { return ""; }
+  std::string_view isolated_tenant() const override { return ""; }
+  const page::DigestTable& table() const override { return memory_.table(); }
+  const page::PageSet& stale() const override { return stale_; }
+  void mark_stale(std::span<const PageNumber> /*pages*/) override {}
+  Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages,
+                                       Priority /*priority*/) override {
+    for (const PageNumber page : pages) stale_.reset(page);
+    co_return std::vector(pages.begin(), pages.end());
+  }
+  void read(std::span<const PageNumber> pages, MutableBytes into) const override {
+    memory_.read(pages, into);
+  }
+
+ private:
+  BufferSink memory_{"", kPages};
+  page::PageSet stale_{kPages};
+};
+
+// A sink that lends its pages, as a guest's memory does.
+class Guest : public BufferSink, public dedup::ResidentMemory {
+ public:
+  Guest() : BufferSink("", kPages) {}
+  std::string content() const { return std::string(as_text(bytes().span())); }
+  void overwrite() const { std::ranges::fill(bytes().span(), 0); }
+
+  std::string_view isolated_tenant() const override { return ""; }
+  std::shared_ptr<ResidentMemory> as_resident() const override { return self_; }
+  Task<> visit_hashes(Visitor /*visit*/) override { co_return; }
+  std::shared_ptr<const void> pin() const override { return self_; }
+  void read(std::span<const PageNumber> pages, MutableBytes into) const override {
+    BufferSink::read(pages, into);
+  }
+
+ private:
+  const std::shared_ptr<ResidentMemory> self_{this, [](auto*) {}};
+};
+
+class PageCacheTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  struct Host {
+    rack::Member& member;
+    vault::Vault& vault;
+    dedup::CacheBudget& budget;
+    dedup::Service& dedup;
+  };
+  struct Transfer {
+    Source& source;
+    Guest& guest;
+    std::shared_ptr<PageSender> sender;
+    std::shared_ptr<PageReceiver> receiver;
+
+    uint64_t crossed() const { return sender->counts().crossed(); }
+    void send(const std::string& content) const {
+      source.write(content);
+      result_of(sender->send());
+      result_of(sender->all_accepted());
+      EXPECT_THAT(differing_pages(guest.content(), content), testing::IsEmpty());
+    }
+  };
+
+  PageCacheTest() {
+    gang_.set_id("gang");
+    gang_.set_fingerprint_bytes(8);
+    gang_.set_copies(2);
+    gang_.set_compress(true);
+    for (const std::string name : {"a1", "b1", "b2", "b3"}) start(name);
+    proto::SyncRack request;
+    request.set_cap_bits_per_second(10'000'000'000);
+    *request.add_gangs() = gang_;
+    for (const std::string rack : {"a", "b"}) members_.sync_rack(rack, request);
+    for (const std::string name : {"b1", "b2", "b3"})
+      run_until([&] { return hosts_.at(name).member.view().hosts_size() == 3; });
+  }
+
+  void start(const std::string& name) {
+    rack::Member& member = members_.member(name);
+    auto& vault = forever<vault::Vault>(members_.scratch / name);
+    auto& budget = forever<dedup::CacheBudget>();
+    budget.own_bytes = GetParam();
+    auto& dedup =
+        forever<dedup::Service>(vault, member, "", [] { return dedup::Residents(); }, budget);
+    replication::serve(vault, member, std::bind_front(&dedup::Service::note_mirrored, &dedup));
+    PageSender::route(member.network().router());
+    member.network().router().on<proto::Offer>(
+        net::Allow::kHosts,
+        [](auto& offer, net::Call& call) { return move_of<PageReceiver>(call)->accept(offer); });
+    hosts_.emplace(name, Host{member, vault, budget, dedup});
+    spawn(name, member.run());
+  }
+
+  Transfer bring(const std::string& to, const std::string& content) {
+    const Host& host = hosts_.at(to);
+    rack::Member& from = hosts_.at("a1").member;
+    auto source = std::make_unique<Source>(content);
+    Transfer transfer{*source, forever<Guest>()};
+    const auto session = result_of(host.dedup.session("gang"));
+    result_of(replication::unlock(host.vault, host.member.ledger(), "gang"));
+    proto::OpenedMove& move = *members_.ledger.guests[to].mutable_move();
+    move.set_gang("gang");
+    move.set_destination(to);
+    const auto access =
+        result_of(hosts_.at(to == "b1" ? "b2" : "b1").member.permissions().get_new("gang"));
+    const std::string key =
+        std::ranges::find(access->hosts(), to, &proto::GangAccess::Host::name)->ticket_key();
+
+    // The destination dials, and its first call shows the source its end of the connection.
+    const auto to_source = result_of(host.member.network().dial("a1", from.network().address()));
+    if (!std::exchange(is_listening_, true)) {
+      from.network().router().on<proto::BeginMove>(
+          net::Allow::kHosts, [this](auto&, net::Call& call) -> Task<proto::Done> {
+            to_destination_ = call.connection;
+            co_return proto::Done();
+          });
+    }
+    result_of(to_source->call<proto::Done>(proto::BeginMove()));
+    transfer.sender =
+        std::make_shared<PageSender>(std::move(source), gang_, key, from, to_destination_,
+                                     std::make_shared<dedup::CoreTransferLog>(), context_);
+    transfer.receiver =
+        std::make_shared<PageReceiver>(session, transfer.guest, Keeping::kCache, to_source, "");
+    to_destination_->state<std::weak_ptr<PageSender>>() = transfer.sender;
+    to_source->state<std::weak_ptr<PageReceiver>>() = transfer.receiver;
+    transfer.send(content);
+    return transfer;
+  }
+
+  dedup::PageCache& cache_of(const std::string& host) {
+    return result_of(hosts_.at(host).dedup.session("gang"))->cache();
+  }
+  static std::string patched(char value) {
+    std::string content = kContent;
+    for (size_t page = 0; page < kPages; ++page)
+      content.replace(page * kPageSize + 1000, 8, 8, value);
+    return content;
+  }
+
+  Members members_;
+  proto::Gang gang_;
+  std::map<std::string, Host> hosts_;
+  bool is_listening_ = false;
+  net::ConnectionPtr to_destination_;
+  std::weak_ptr<SenderContext> context_;
+};
+
+TEST_P(PageCacheTest, SuppliesEveryVersionOfAPageThatItsGuestHasOverwritten) {
+  constexpr char kVersions = vault::kMaxPatchesOnPage + 2;
+  const Transfer first = bring("b1", kContent);
+  for (char version = 0; version < kVersions; ++version) first.send(patched(version));
+  EXPECT_EQ(first.sender->counts().crossed_as_delta(), kVersions * kPages);
+  first.guest.overwrite();
+  EXPECT_EQ(bring("b2", kContent).crossed(), 0);
+  for (char version = 0; version < kVersions; ++version)
+    EXPECT_EQ(bring(version % 2 == 0 ? "b1" : "b3", patched(version)).crossed(), 0);
+}
+
+TEST_P(PageCacheTest, KeepsOnlyWhatCrossedAndWritesOnlyWhatDoesNotFit) {
+  bring("b1", kContent);
+  bring("b2", kContent);
+  EXPECT_EQ(cache_of("b2").writer(), nullptr);
+  result_of(cache_of("b1").wait_for_room());
+  EXPECT_LE(hosts_.at("b1").budget.held_bytes, GetParam());
+  EXPECT_EQ(cache_of("b1").writer()->log()->frames_put() > 0, GetParam() < kContent.size());
+  EXPECT_FALSE(cache_of("b1").writer()->is_mirrored());
+}
+
+TEST_P(PageCacheTest, GivesBackWhatItBorrowedWhenGuestsNeedIt) {
+  dedup::CacheBudget& budget = hosts_.at("b1").budget;
+  auto& spare = forever<uint64_t>(kGiB);
+  auto& borrowed = forever<uint64_t>(0);
+  budget.own_bytes = kPageSize;
+  budget.spare_bytes = [&spare] { return spare; };
+  budget.on_borrowed = [&borrowed](uint64_t bytes) { borrowed = bytes; };
+  bring("b1", kContent).guest.overwrite();
+  EXPECT_GT(borrowed, kContent.size() / 2);
+  spare = 0;
+  run_until([&] { return borrowed == 0; });
+  EXPECT_EQ(bring("b2", kContent).crossed(), 0);
+}
+
+TEST_P(PageCacheTest, ADiskThatTakesNothingMattersOnlyOnceMemoryIsFull) {
+  const Path directory = hosts_.at("b1").vault.directory();
+  std::filesystem::remove(directory);
+  const Transfer transfer = bring("b1", zero_pages(kPages));
+  const auto send_much = [&] {
+    for (size_t round = 1; round <= 20; ++round) transfer.send(pages_from(round * kPages, kPages));
+  };
+  if (GetParam() < kContent.size()) {
+    EXPECT_THAT(send_much, testing::ThrowsMessage<Error>(testing::HasSubstr(directory.string())));
+  } else {
+    send_much();
+    EXPECT_EQ(bring("b2", pages_from(kPages, kPages)).crossed(), 0);
+  }
+}
+
+TEST_P(PageCacheTest, ThoseWhoFetchedStandInForAHolderThatHasLostAll) {
+  const Transfer first = bring("b1", kContent);
+  const Transfer second = bring("b2", kContent);
+  first.guest.overwrite();
+  cache_of("b1").stop();
+  const Transfer third = bring("b3", kContent);
+  EXPECT_EQ(third.crossed(), 0);
+  second.guest.overwrite();
+  third.guest.overwrite();
+  EXPECT_EQ(bring("b3", kContent).crossed(), kPages);
+}
+
+TEST_P(PageCacheTest, APageIsReadBackWhereverItCameFromAndCrossesNoMore) {
+  for (const std::string host : {"b1", "b1", "b2"}) {
+    const Transfer transfer = bring(host, kContent);
+    const uint64_t crossed = transfer.crossed();
+    transfer.guest.overwrite();
+    std::array<uint8_t, kPageSize> page{};
+    result_of(transfer.receiver->read_back(7, page));
+    EXPECT_EQ(as_text(page), kContent.substr(7 * kPageSize, kPageSize));
+    EXPECT_EQ(transfer.crossed(), crossed);
+  }
+}
+
+TEST_P(PageCacheTest, ACordonedHostHandsItsPagesToANeighbour) {
+  {
+    const Transfer transfer = bring("b1", kContent);
+    transfer.send(patched(1));
+    transfer.guest.overwrite();
+  }
+  const auto is_needed = [&] {
+    proto::LastWork work;
+    hosts_.at("b1").dedup.list_logs(work);
+    return std::ranges::any_of(work.logs(), [](auto& log) { return log.whole_on_size() < 2; });
+  };
+  EXPECT_TRUE(is_needed());
+  members_.ledger.cordoned.insert("b1");
+  hosts_.at("b1").member.permissions().renew("gang");
+  run_until([&] { return !is_needed(); });
+  cache_of("b1").stop();
+  EXPECT_EQ(bring("b3", patched(1)).crossed(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PageCacheTest, testing::Values(kGiB, 16 * kPageSize));
+
+}  // namespace
+}  // namespace gangway::transfer

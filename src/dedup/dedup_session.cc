@@ -14,6 +14,9 @@ namespace {
 // large log, because the log's other replica announces the same pages, and the servers ask again
 // later.
 constexpr Duration kMaxWaitForLogs = 1s;
+// Inside a rack, compressing a page costs more CPU than sending the bytes that it saves. So pages
+// go plain until replies wait this long for the link.
+constexpr Duration kMaxQueueDelay = 20ms;
 
 }  // namespace
 
@@ -126,7 +129,8 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
 }
 
 Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request,
-                                                           std::string caller) {
+                                                           const net::Connection& connection) {
+  const std::string& caller = connection.peer().name;
   const std::span<const page::Fingerprint> fingerprints(request.fingerprints().data(),
                                                         request.fingerprints_size());
   net::WithPayload<proto::Fetched> reply;
@@ -155,11 +159,19 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
     for (const uint32_t i : pages.remove_unproven(proofs, prover)) reply.body.add_unproven(i);
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
   }
+  const bool is_link_short = connection.queue_delay() > kMaxQueueDelay ||
+                             peers_.has_slow_link(caller) || peers_.has_slow_link(host());
+  const page::Effort effort =
+      request.compress() || is_link_short ? page::Effort::kQuick : page::Effort::kNone;
+  if (effort == page::Effort::kNone && found.size() == 1) {
+    reply.payload = found[0].bytes;
+    co_return reply;
+  }
   const auto pack = [&] {
-    if (found.size() == 1) return page::compress(found[0].bytes, page::Effort::kQuick);
+    if (found.size() == 1) return page::compress(found[0].bytes, effort);
     std::string together;
     for (const VerifiedPages& pages : found) together += as_text(pages.bytes.span());
-    return page::compress(Buffer::copy_of(as_bytes(together)), page::Effort::kQuick);
+    return page::compress(Buffer::copy_of(as_bytes(together)), effort);
   };
   reply.payload = co_await compute().run(pack, priority);
   co_return reply;

@@ -45,8 +45,9 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
 
   // Neighbours' calls.
   proto::ShardContents list_shards(const proto::ListShards& request);
-  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request,
-                                               std::string caller);  // a permitted one
+  Task<net::WithPayload<proto::Fetched>> fetch(
+      const proto::Fetch& request,
+      const net::Connection& connection);  // a permitted one
 
  private:
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);

@@ -22,6 +22,7 @@ class RackPeers {
   std::vector<std::string> names() const;
   bool is_live(const std::string& name) const;
   bool is_slow(const std::string& name) const;
+  bool has_slow_link(const std::string& name) const;
   // Whether it owes this host a reply, and has sent none for kLateAfter.
   bool is_late(const std::string& name) const;
   bool is_any_late() const;

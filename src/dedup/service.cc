@@ -52,7 +52,7 @@ void Service::route(net::Router& router) {
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await session(request.gang());
                             co_await require_permitted(request, call.caller().name);
-                            auto reply = co_await held->fetch(request, call.caller().name);
+                            auto reply = co_await held->fetch(request, *call.connection);
                             call.reply_payload = std::move(reply.payload);
                             co_return std::move(reply.body);
                           });

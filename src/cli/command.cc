@@ -134,6 +134,7 @@ int run_command_line(int argc, char** argv) {
   add_doctor_command(app, invocation);
   add_place_commands(app, invocation);
   add_vm_commands(app, invocation);
+  add_move_commands(app, invocation);
   add_certs_commands(app, invocation);
   check_values_of_flags(app);
   app.footer(  // last, or the subcommands would inherit it
@@ -141,7 +142,7 @@ int run_command_line(int argc, char** argv) {
       "  gangway doctor r07            whether every host has what a drain needs\n"
       "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
       "  gangway drain r07             returns when r07 may be switched off\n"
-      "  gangway uncordon r07          afterwards\n\n"
+      "  gangway uncordon r07 --return afterwards\n\n"
       "`gangway COMMAND --help` says more.");
 
   try {

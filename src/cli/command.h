@@ -53,6 +53,7 @@ CLI::Option* add_value(CLI::App* command, const char* name, const char* kind, au
 void add_drain_commands(CLI::App& app, Invocation& invocation);
 void add_place_commands(CLI::App& app, Invocation& invocation);
 void add_vm_commands(CLI::App& app, Invocation& invocation);
+void add_move_commands(CLI::App& app, Invocation& invocation);  // after that one
 void add_status_commands(CLI::App& app, Invocation& invocation);
 void add_doctor_command(CLI::App& app, Invocation& invocation);
 void add_certs_commands(CLI::App& app, Invocation& invocation);

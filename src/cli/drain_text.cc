@@ -112,10 +112,36 @@ std::string describe_losses(const api::Drain& drain) {
   return text;
 }
 
+std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggler>& guests) {
+  std::string text;
+  for (const api::Straggler& guest : guests)
+    text += fmt::format("  {} was not moved: {}\n", guest.guest(), guest.reason());
+  return text;
+}
+
+// For a drain that empties no place.
+std::string verdict_on_routes(const api::Drain& drain) {
+  if (drain.state() != DrainRecord::FINISHED)
+    return fmt::format("Drain {} is {}.\n", drain.id(), state_of(drain));
+  const char* which = drain.result() != DrainRecord::DRAINED ? "NOT every guest"
+                      : drain.gone().empty()                 ? "Every guest"
+                                                             : "Every other guest";
+  return fmt::format("{}{} is on {}.\n", describe_gone(drain.gone()), which, joined(drain.to()));
+}
+
+std::string task_of(const api::Drain& drain) {
+  if (drain.kind() == DrainRecord::RETURN_GUESTS) return "returning guests to " + places(drain);
+  if (drain.kind() == DrainRecord::MOVE_GUESTS)
+    return fmt::format("moving {} to {}", places(drain), joined(drain.to()));
+  return fmt::format("emptying {}{}{}", places(drain), drain.to().empty() ? "" : " into ",
+                     joined(drain.to()));
+}
+
 std::string verdict(const api::Drain& drain) {
   std::string text = describe_losses(drain);
   for (const api::Straggler& domain : drain.stranded())
     text += fmt::format("STRANDED {}: {}.\n", domain.guest(), domain.reason());
+  if (drain.kind() != DrainRecord::EMPTY_PLACES) return text + verdict_on_routes(drain);
   if (drain.state() != DrainRecord::FINISHED) {
     return text + fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(),
                               state_of(drain), places(drain));
@@ -172,6 +198,11 @@ std::string describe_plan(const api::Plan& plan) {
                     seconds(plan.host_seconds()));
   }
   if (refused > 0) text += counted(refused, "guest") + " would be left behind.\n";
+  text += describe_gone(plan.gone());
+  if (!plan.inactive_domains().empty()) {
+    text += fmt::format("These domains are shut off, and would stay defined there:\n  {}\n",
+                        fmt::join(plan.inactive_domains(), "\n  "));
+  }
   if (!plan.obstacles().empty()) {
     text += fmt::format(
         "The drain would wait for these, and end as NOT safe unless they change:\n  {}\n",
@@ -193,14 +224,15 @@ std::string describe_plan(const api::Plan& plan) {
 }
 
 std::string state_of(const api::Drain& drain) {
+  if (drain.moves().lost() > 0 && drain.result() == DrainRecord::DRAINED)
+    return fmt::format("drained, {} down", drain.moves().lost());
   return absl::AsciiStrToLower(drain.state() == DrainRecord::FINISHED
                                    ? DrainRecord::Result_Name(drain.result())
                                    : DrainRecord::State_Name(drain.state()));
 }
 
 std::string headline(const api::Drain& drain) {
-  return fmt::format("Drain {}: emptying {}{}{}, cap {}, pauses up to {}\n", drain.id(),
-                     places(drain), drain.to().empty() ? "" : " into ", fmt::join(drain.to(), ", "),
+  return fmt::format("Drain {}: {}, cap {}, pauses up to {}\n", drain.id(), task_of(drain),
                      format_bit_rate(drain.cap_bits_per_second()),
                      format_duration(drain.max_pause_us() * 1us));
 }
@@ -354,7 +386,8 @@ std::string describe_report(const api::Report& report) {
 std::string describe_drains(const api::DrainList& list) {
   Columns columns({"DRAIN", "PLACES", "STATE", "MOVED", "CAP", "STARTED", "BY", "TOOK"});
   for (const api::Drain& drain : list.drains()) {
-    columns.add({drain.id(), places(drain), state_of(drain),
+    const bool is_plain = drain.kind() == DrainRecord::EMPTY_PLACES || drain.trial();
+    columns.add({drain.id(), is_plain ? places(drain) : task_of(drain), state_of(drain),
                  fmt::format("{}/{}", drain.moves().committed(), drain.moves().guests()),
                  format_bit_rate(drain.cap_bits_per_second()), local_time(drain.started_unix_ms()),
                  drain.started_by(), seconds(drain.elapsed_seconds())});

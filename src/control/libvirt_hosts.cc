@@ -54,7 +54,7 @@ Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::Dra
   proto::AskLibvirt question;
   question.set_list_unmovable(true);
   std::map<std::string, proto::LibvirtAnswer> answers;
-  for (auto& answer : co_await ask(records_.hosts_in(drain), question))
+  for (auto& answer : co_await ask(records_.sources_of(drain), question))
     answers[answer.host()] = answer;
   std::map<std::string, std::string> reasons;
   for (const std::string& name : records_.guests_in(drain)) {

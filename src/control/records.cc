@@ -6,6 +6,7 @@
 
 #include "base/names.h"
 #include "control/settings.h"
+#include "ledger/rules/routes.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
@@ -277,18 +278,33 @@ const std::string& Records::rack_of(std::string_view host) const {
   return value_at(rack_of_, as_key(host));
 }
 
+Names Records::hosts_at(const std::string& place) const {
+  Names hosts = hosts_in(place);
+  if (rack_of_.contains(place)) hosts.insert(place);
+  return hosts;
+}
+
+bool Records::is_in(std::string_view place, std::string_view host) const {
+  return !place.empty() && (host == place || rack_of(host) == place);
+}
+
 Names Records::hosts_in(const proto::DrainRecord& drain) const {
   Names hosts;
-  for (const auto& place : drain.places()) {
-    hosts.insert(hosts_in(place).begin(), hosts_in(place).end());
-    if (rack_of_.contains(place)) hosts.insert(place);
+  for (const auto& place : drain.places()) hosts.merge(hosts_at(place));
+  return hosts;
+}
+
+Names Records::sources_of(const proto::DrainRecord& drain) const {
+  Names hosts = hosts_in(drain);
+  for (const ledger::Route& route : drain.routes()) {
+    if (rack_of_.contains(route.source())) hosts.insert(route.source());
   }
   return hosts;
 }
 
 std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) const {
   std::vector<std::string> guests;
-  for (const auto& host : drain.has_trial() ? Names{drain.trial().source()} : hosts_in(drain)) {
+  for (const auto& host : sources_of(drain)) {
     for (const auto& name : guests_of(host)) {
       if (guest(name)->owner() == host && evicts(drain, name, host)) guests.push_back(name);
     }
@@ -302,7 +318,7 @@ bool Records::covers(const proto::DrainRecord& drain, std::string_view host) con
 
 bool Records::evicts(const proto::DrainRecord& drain, std::string_view guest,
                      std::string_view host) const {
-  return covers(drain, host) || (guest == drain.trial().guest() && host == drain.trial().source());
+  return covers(drain, host) || ledger::is_routed_from(drain, guest, host);
 }
 
 const proto::DrainRecord* Records::drain_of(std::string_view host) const {

@@ -73,8 +73,11 @@ class Records {
   const std::string& rack_of(std::string_view host) const;  // empty if there is no such host
   bool has_libvirt(std::string_view host) const;
   bool may_run_domains(std::string_view host) const;  // with or without Gangway
+  Names hosts_at(const std::string& place) const;     // which is a rack or a host
+  bool is_in(std::string_view place, std::string_view host) const;
   // Of a drain's places, which are racks or hosts.
   Names hosts_in(const proto::DrainRecord& drain) const;
+  Names sources_of(const proto::DrainRecord& drain) const;  // those, and the starts of its routes
   std::vector<std::string> answer_keys(const Names& hosts) const;  // of those that are registered
   std::vector<std::string> guests_in(const proto::DrainRecord& drain) const;  // owned there
   bool covers(const proto::DrainRecord& drain, std::string_view host) const;

@@ -1,4 +1,4 @@
-// Commands that say where guests may go: cordons, racks' caps, groups, and hosts that are off.
+// Commands that say where guests may go: racks' caps, groups, and hosts that are off.
 #include <absl/strings/numbers.h>
 
 #include "base/names.h"
@@ -9,7 +9,6 @@ namespace gangway::cli {
 namespace {
 
 struct Options {
-  std::vector<std::string> places;
   std::string name;
   std::string cap;
   bool stays_off = false;
@@ -17,24 +16,6 @@ struct Options {
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
 };
-
-auto set_cordon(bool cordoned) {
-  return [cordoned](Invocation& invocation, const Options& options) {
-    api::Cordon request;
-    request.mutable_places()->Add(options.places.begin(), options.places.end());
-    request.set_cordoned(cordoned);
-    const auto reply = invocation.client().call<api::CordonResult>("POST /v1/cordons", request);
-    Json result = to_json(request);
-    result.update(to_json(reply));
-    std::string words =
-        fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned", joined(options.places));
-    if (const auto& hosts = reply.still_cordoned(); !hosts.empty()) {
-      words += fmt::format("\nStill cordoned by name: {}. To uncordon: `gangway uncordon {}`.",
-                           counted(hosts.size(), "host"), joined(hosts, " "));
-    }
-    invocation.show(result, words);
-  };
-}
 
 void set_rack_cap(Invocation& invocation, const Options& options) {
   check_name("a rack", options.name);
@@ -158,13 +139,6 @@ void delete_group(Invocation& invocation, const Options& options) {
 void add_place_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  add(app, "cordon", "Place no more guests in racks or on hosts", set_cordon(true))
-      ->add_option("PLACE", options->places, "Racks or hosts")
-      ->required();
-  add(app, "uncordon", "Let racks or hosts take guests again", set_cordon(false))
-      ->add_option("PLACE", options->places, "Racks or hosts")
-      ->required();
-
   CLI::App& rack = add_family(app, "rack", "List racks, and give them caps of their own");
   add(rack, "list", "List the racks", list_racks);
   CLI::App* command = add(rack, "set-cap", "Limit all migration on a rack's uplink", set_rack_cap);

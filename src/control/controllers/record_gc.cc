@@ -12,6 +12,13 @@ constexpr size_t kFinishedDrainsKept = 20;
 constexpr size_t kTrialMovesKept = 2;
 constexpr size_t kBatch = 100;
 
+enum class Sort { kOfPlaces, kOfGuests, kTrial };
+
+Sort sort_of(const proto::DrainRecord& drain) {
+  if (drain.has_trial()) return Sort::kTrial;
+  return drain.places().empty() ? Sort::kOfGuests : Sort::kOfPlaces;
+}
+
 template <typename Record>
 Task<> remove(ClusterView& cluster, const ledger::Table<Record>& table,
               std::vector<std::string> names) {
@@ -66,14 +73,14 @@ std::vector<std::string> old_rosters(const Records& records) {
   return names;
 }
 
-// Trials are counted apart, so that they never push a real drain's report out.
-Task<> retire_oldest_drain(ClusterView& cluster, bool trial) {
+// Each sort is counted apart, so that trials and single moves never push a rack's report out.
+Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
   std::vector<std::pair<etcd::Revision, std::string>> finished;
   for (const auto& [id, drain] : cluster.ledger.drains.all()) {
-    if (drain.record.state() == proto::DrainRecord::FINISHED && drain.record.has_trial() == trial)
+    if (drain.record.state() == proto::DrainRecord::FINISHED && sort_of(drain.record) == sort)
       finished.emplace_back(drain.revision, id);
   }
-  if (finished.size() <= (trial ? kTrialMovesKept : kFinishedDrainsKept)) co_return;
+  if (finished.size() <= (sort == Sort::kTrial ? kTrialMovesKept : kFinishedDrainsKept)) co_return;
   const auto [revision, oldest] = std::ranges::min(finished);
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
@@ -86,7 +93,8 @@ Task<> retire_oldest_drain(ClusterView& cluster, bool trial) {
 
 // A drain goes before its moves, so that no report shows only some of them.
 Task<> gc_records(ClusterView& cluster) {
-  for (const bool trial : {false, true}) co_await retire_oldest_drain(cluster, trial);
+  for (const Sort sort : {Sort::kOfPlaces, Sort::kOfGuests, Sort::kTrial})
+    co_await retire_oldest_drain(cluster, sort);
   std::vector<std::string> gangs;
   for (const auto& [id, retired] : cluster.ledger.retired.all()) {
     if (!cluster.records.moves_of(id).empty()) gangs.push_back(id);

@@ -12,7 +12,7 @@ bool is_too_slow_to_leave(const Records& records, const proto::DrainRecord& drai
   constexpr Duration kLongestCopy = 5s;
   const uint64_t cap =
       records.cap_within(records.rack_of(guest.owner()), drain.cap_bits_per_second());
-  return drain.state() == proto::DrainRecord::RUNNING && !drain.has_trial() &&
+  return drain.state() == proto::DrainRecord::RUNNING && !drain.places().empty() &&
          8.0 * guest.definition().memory_bytes() > cap * to_seconds(kLongestCopy);
 }
 

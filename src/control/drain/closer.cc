@@ -79,7 +79,7 @@ bool Closer::are_ends_settled() const {
 }
 
 bool Closer::is_empty() const {
-  if (state_.record.has_trial()) return cluster_.records.guests_in(state_.record).empty();
+  if (is_routed(state_.record)) return cluster_.records.guests_in(state_.record).empty();
   return std::ranges::all_of(cluster_.records.hosts_in(state_.record), [&](const auto& host) {
     return cluster_.records.guests_of(host).empty();
   });
@@ -129,7 +129,7 @@ Task<> Closer::close() {
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
   const bool is_sure = cluster_.ledger.hosts.unreadable().empty() &&
                        why_a_domain_is_left(cluster_, record).empty() &&
-                       std::ranges::all_of(cluster_.records.hosts_in(record), [&](auto& host) {
+                       std::ranges::all_of(cluster_.records.sources_of(record), [&](auto& host) {
                          return cluster_.ledger.unreadable_record_about(host).empty() &&
                                 (cluster_.inventory.knows(host) ||
                                  (evidence.off.contains(host) && cluster_.fencing.stays_off(host)));
@@ -149,6 +149,8 @@ Task<> Closer::close() {
   for (std::string& domain : inactive_domains(cluster_, record)) {
     summary.add_inactive_domains(std::move(domain));
   }
+  *summary.mutable_gone() = gone_guests(cluster_.records, record);
+  if (safe) summary.set_safe_unix_ms(unix_ms());
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.clear_waiting_for();
@@ -158,12 +160,14 @@ Task<> Closer::close() {
 
   etcd::Transaction transaction;
   cluster_.ledger.drains.put(transaction, state_.id(), revision, record);
-  const Event event{.kind = "finished",
-                    .subject = listed(record.places()),
-                    .drain = state_.id(),
-                    .text = fmt::format("{} of {} guests moved in {:.1f} s; {} to switch off",
-                                        summary.moves().committed(), summary.moves().guests(),
-                                        summary.elapsed_seconds(), safe ? "safe" : "NOT safe")};
+  const char* verdict = safe ? "; safe to switch off" : "; NOT safe to switch off";
+  const Event event{
+      .kind = "finished",
+      .subject = listed(subjects_of(record)),
+      .drain = state_.id(),
+      .text = fmt::format("{} of {} guests moved in {:.1f} s{}", summary.moves().committed(),
+                          summary.moves().guests(), summary.elapsed_seconds(),
+                          is_routed(record) ? "" : verdict)};
   co_await cluster_.term.write(std::move(transaction),
                                record.has_trial() ? std::nullopt : std::optional(event));
 }

@@ -4,10 +4,9 @@ namespace gangway::control {
 
 DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task)
     : cluster(cluster), start_task(std::move(start_task)), record(drain) {
-  for (const auto& host : cluster.records.hosts_in(record)) {
+  for (const auto& host : cluster.records.sources_of(record)) {
     use_rack(sources.try_emplace(cluster.records.rack_of(host)).first->first);
   }
-  if (record.has_trial()) use_rack(cluster.records.rack_of(record.trial().source()));
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));

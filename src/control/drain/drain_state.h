@@ -5,6 +5,7 @@
 #include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
 #include "control/drain/losses.h"
+#include "control/drain/routes.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
 

@@ -5,6 +5,7 @@
 #include "control/controllers/domain_troubles.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/copy_comparison.h"
+#include "control/drain/routes.h"
 #include "control/drain/safety.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
@@ -267,6 +268,9 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
   }
   plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
+  *plan.totals.mutable_gone() = gone_guests(cluster.records, drain);
+  for (std::string& domain : inactive_domains(cluster, drain))
+    plan.totals.add_inactive_domains(std::move(domain));
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

@@ -50,11 +50,13 @@ std::string host_that_runs(const ClusterView& cluster, const std::string& name,
   return "";
 }
 
-std::vector<Domain> domains_on(const Records& records, const std::string& host) {
+std::vector<Domain> leaving_domains(const DrainState& state, const std::string& host) {
+  const Records& records = state.cluster.records;
   std::vector<Domain> domains;
   for (const std::string& name : records.guests_of(host)) {
     const proto::GuestRecord& guest = *records.guest(name);
     if (guest.owner() != host || !guest.definition().has_libvirt()) continue;
+    if (!records.evicts(state.record, name, host)) continue;
     Domain& domain = domains.emplace_back();
     domain.set_guest(name);
     domain.set_uuid(guest.definition().libvirt().uuid());
@@ -71,11 +73,13 @@ bool includes(const auto& domains, const Domain& domain) {
 
 void Losses::step(const Changes& changes) {
   const Records& records = state_.cluster.records;
-  Names hosts = rosters_.empty() ? records.hosts_in(state_.record) : changes.hosts;
+  const bool is_first = sources_.empty();
+  if (is_first || !changes.hosts.empty()) sources_ = records.sources_of(state_.record);
+  Names hosts = is_first ? sources_ : changes.hosts;
   for (const std::string& guest : changes.guests)
     hosts.insert(value_at(state_.guests, guest).source);
   for (const std::string& host : hosts) {
-    if (records.covers(state_.record, host) && records.has_libvirt(host)) look_at(host);
+    if (sources_.contains(host) && records.has_libvirt(host)) look_at(host);
   }
   if (unstored_.empty() || !storing_.is_due()) return;
   state_.start_task("storing the domains of drain " + state_.id(),
@@ -113,7 +117,7 @@ void Losses::look_at(const std::string& host) {
   roster.set_boot_id(boot_id);
   if (boot_id.empty()) return;
 
-  const auto active = is_unheard ? std::vector{Domain()} : domains_on(cluster.records, host);
+  const auto active = is_unheard ? std::vector{Domain()} : leaving_domains(state_, host);
   const auto is_new = [&](const Domain& domain) { return !includes(roster.active(), domain); };
   // A move's record says that the domain has left, so that needs no write.
   const auto has_vanished = [&](const Domain& domain) {

@@ -24,6 +24,7 @@ class Losses {
 
   DrainState& state_;
   std::map<std::string, proto::Roster> rosters_;  // by host
+  Names sources_;
   Names unstored_;
   SoleTask storing_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/pool.h"
 #include "control/drain/forecast.h"
+#include "control/drain/routes.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -85,11 +86,13 @@ class Planner {
   };
 
   const Fit& fit_of(const proto::GuestDefinition& guest) {
-    if (!guest.has_libvirt()) return fits_anywhere_;
-    const auto [entry, is_new] = fits_.try_emplace(survey_.hosts().key_of(guest));
+    const std::string& place = ledger::route_of(drain_, guest.name()).destination();
+    std::optional<NeedAnswers::Key> needs;
+    if (guest.has_libvirt()) needs = survey_.hosts().key_of(guest);
+    const auto [entry, is_new] = fits_.try_emplace({place, needs});
     Fit& fit = entry->second;
     if (!is_new) return fit;
-    fit = {survey_.hosts().fit_of(guest, permitted_)};
+    fit = {fit_on_route(cluster_.records, survey_.hosts(), guest, place, permitted_)};
     for (const auto* hosts : {&fit.unable, &fit.unsure}) {
       for (const std::string& host : *hosts) fit.avoid.push_back(hosts_.find(host));
     }
@@ -118,7 +121,7 @@ class Planner {
     if (!drain_.to().empty() && !has(drain_.to(), name)) return;
 
     const auto staying = [&](const std::string& host) {
-      return !cluster_.records.covers(drain_, host) && !cluster_.records.cordoned(host);
+      return !will_be_cordoned(cluster_.records, drain_, host);
     };
     const int copies = drain_.gang().copies();
     if (std::ranges::count_if(hosts, staying) < copies) return;
@@ -128,7 +131,7 @@ class Planner {
 
     bool has_room = false;
     for (const auto& host : hosts) {
-      if (!staying(host) || (drain_.has_trial() && host != drain_.trial().destination())) continue;
+      if (!staying(host)) continue;
       const Candidate& room = candidates_[host] = room_on(host);
       permitted_.push_back(host);
       has_room |= room.free_memory > 0 && cluster_.racks.live(host);
@@ -328,7 +331,7 @@ class Planner {
   std::vector<uint64_t> caps_;  // by rack
   absl::flat_hash_map<std::string, Candidate> candidates_;
   std::vector<std::string> permitted_;  // the candidates' names
-  std::map<NeedAnswers::Key, Fit> fits_;
+  std::map<std::pair<std::string, std::optional<NeedAnswers::Key>>, Fit> fits_;
   const Fit fits_anywhere_{};
   std::vector<const std::vector<std::string>*>
       unable_;  // by mover: the candidates that cannot run it

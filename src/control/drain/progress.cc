@@ -202,7 +202,7 @@ std::string blocked_on(const DrainState& state) {
   }
   if (state.record.state() == proto::DrainRecord::CANCELLING || has_stalled(state)) return "";
   if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
-  for (const auto& host : state.cluster.records.hosts_in(state.record)) {
+  for (const auto& host : state.cluster.records.sources_of(state.record)) {
     if (!state.cluster.inventory.knows(host) && !state.cluster.racks.unreachable(host))
       return host + " to list its domains";
   }

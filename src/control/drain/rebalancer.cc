@@ -11,7 +11,7 @@ constexpr size_t kMostHungHostsLeft = 2;  // by one guest
 }  // namespace
 
 void Rebalancer::step() {
-  if (state_.record.has_trial()) return;  // its destination is given
+  if (is_routed(state_.record)) return;  // its destinations are given
   if (now() >= measured_ + kMeasureInterval) measure();
   time_beginnings();
   for (const auto& [rack, counters] : state_.uplinks_at_start) {

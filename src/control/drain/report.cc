@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "control/drain/routes.h"
+
 namespace gangway::control {
 namespace {
 
@@ -150,10 +152,10 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   api::Drain progress;
   progress.set_id(drain.gang().id());
   progress.set_state(drain.state());
-  *progress.mutable_places() = drain.places();
+  progress.set_kind(drain.kind());
+  for (std::string& subject : subjects_of(drain)) progress.add_places(std::move(subject));
   progress.set_trial(drain.has_trial());
-  if (drain.has_trial()) progress.add_places(drain.trial().guest());
-  *progress.mutable_to() = drain.to();
+  *progress.mutable_to() = is_routed(drain) ? drain.targets() : drain.to();
   progress.set_cap_bits_per_second(drain.cap_bits_per_second());
   progress.set_max_pause_us(drain.gang().max_pause_us());
   progress.set_dedup(drain.gang().dedup());

@@ -177,6 +177,7 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
   }
   if (std::string why = why_former_hosts_are_awaited(records); !why.empty()) return why;
   if (drain.has_trial()) return "a trial empties no host";
+  if (drain.places().empty()) return "it moves chosen guests, and empties no host";
   const Names hosts = records.hosts_in(drain);
   if (hosts.empty()) return "the ledger knows of no host there";
   for (const std::string& place : drain.places()) {

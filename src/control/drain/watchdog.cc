@@ -96,7 +96,7 @@ size_t Watchdog::count_handed_over() const {
 Watchdog::Guests Watchdog::awaited_guests() const {
   const Records& records = cluster_.records;
   Guests guests;
-  for (const auto& host : records.hosts_in(state_.record)) {
+  for (const auto& host : records.sources_of(state_.record)) {
     for (const auto& name : cluster_.ledger.guests_of(host))
       guests.push_back(cluster_.ledger.guests.find(name));
   }
@@ -148,7 +148,7 @@ Task<> Watchdog::give_up() {
   cluster_.ledger.drains.put(transaction, state_.id(), revision, record);
   const Event event{
       .kind = "stalled",
-      .subject = listed(record.places()),
+      .subject = listed(subjects_of(record)),
       .drain = state_.id(),
       .text = fmt::format("{}, while it waited for {}", kStalled, record.stalled_on())};
   co_await cluster_.term.write(std::move(transaction), event);

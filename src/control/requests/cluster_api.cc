@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "control/requests/accepted_store.h"
+#include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/forget_host.h"
 #include "control/requests/guest_state.h"
@@ -16,15 +17,6 @@ constexpr Duration kRecoveryWait = 5s;
 constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
 
 std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
-
-void check_not_draining(const Records& records, const std::string& place) {
-  for (const auto& id : records.open_drains()) {
-    const auto& drain = *records.ledger.drains.find(id);
-    if (!has(drain.places(), place) && !has(drain.places(), records.rack_of(place))) continue;
-    throw Error(Error::kConflict, "{} is being drained; run `gangway drains cancel {}` first",
-                place, id);
-  }
-}
 
 proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& request) {
   group.set_name(request.name());
@@ -82,24 +74,12 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   if (!request.has_cordoned())
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
-  for (const auto& place : request.places()) {
-    check_place(records_, place);
-    ledger_.places.require_readable(place);
-    if (request.cordoned()) continue;
-    check_not_draining(records_, place);
-    const std::string& rack = records_.rack_of(place);
-    if (records_.place(rack).cordoned() && !has(request.places(), rack)) {
-      throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);
-    }
-  }
+  check_cordons(records_, {request.places().begin(), request.places().end()}, request.cordoned());
   if (!request.cordoned()) reconciler->last_withdrawal = now();
   for (const auto& place : request.places()) {
     co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-      proto::PlaceRecord record = records_.place(place);
-      if (record.cordoned() != request.cordoned()) {
-        record.set_cordoned(request.cordoned());
-        ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
-      }
+      if (records_.place(place).cordoned() != request.cordoned())
+        stage_cordon(records_, transaction, place, request.cordoned());
       return request.cordoned() ? Event{actor, "cordon", place, "", "takes no more guests"}
                                 : Event{actor, "uncordon", place, "", "takes guests again"};
     });

@@ -5,6 +5,7 @@
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
 #include "control/reconciler.h"
+#include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/reserves.h"
 #include "ledger/server/disputes.h"
@@ -36,7 +37,7 @@ std::string drain_of_request(const Records& records, const proto::DrainRecord& d
   for (const auto& [name, event] : records.events.all()) {
     if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
         records.ledger.drains.find(event.record.drain()) != nullptr) {
-      if (event.record.subject() != listed(draft.places()))
+      if (event.record.subject() != listed(subjects_of(draft)))
         throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
       return event.record.drain();
     }
@@ -48,9 +49,17 @@ std::string drain_of_request(const Records& records, const proto::DrainRecord& d
   }
   const auto* earlier = records.ledger.drains.find(draft.gang().id());
   if (earlier == nullptr) return "";
-  if (!std::ranges::equal(earlier->places(), draft.places()))
+  if (earlier->kind() != draft.kind() || subjects_of(*earlier) != subjects_of(draft))
     throw Error(Error::kConflict, "that request_id has started drain {}", draft.gang().id());
   return draft.gang().id();
+}
+
+std::string describe_start(const proto::DrainRecord& drain) {
+  const std::string what = drain.kind() == State::MOVE_GUESTS
+                               ? "to move to " + listed(drain.targets())
+                           : is_routed(drain) ? "uncordoned, and its guests are to return"
+                                              : "started";
+  return fmt::format("{}, with a cap of {}", what, format_bit_rate(drain.cap_bits_per_second()));
 }
 
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
@@ -145,6 +154,7 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
 Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
+  if (request.places().empty()) co_await reconciler->cluster.await_polled();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   if (const std::string id = drain_of_request(records_, drain, request); !id.empty()) {
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
@@ -186,22 +196,23 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
-      proto::PlaceRecord record = records_.place(place);
       // Without a write there would be no event, by which a repeat finds the drain.
-      if (same != nullptr && record.cordoned() && request.request_id() == 0) continue;
-      record.set_cordoned(true);
-      ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
+      if (same == nullptr || !records_.place(place).cordoned() || request.request_id() != 0)
+        stage_cordon(records_, transaction, place, /*cordoned=*/true);
     }
-    if (same != nullptr) {
-      id = same->gang().id();
-      Event event{actor, "cordon", listed(drain.places()), id, "takes no more guests"};
-      event.request_id = request.request_id();
+    const Names homes(request.return_to().begin(), request.return_to().end());
+    check_cordons(records_, homes, /*cordoned=*/false);
+    for (const auto& place : homes) stage_cordon(records_, transaction, place, /*cordoned=*/false);
+    id = (same != nullptr ? same : &drain)->gang().id();
+    Event event{actor, "drain", listed(subjects_of(drain)), id, describe_start(drain)};
+    if (same == nullptr) {
+      ledger_.drains.put(transaction, id, 0, drain);
       return event;
     }
-    id = drain.gang().id();
-    ledger_.drains.put(transaction, id, 0, drain);
-    return Event{actor, "drain", listed(drain.places()), id,
-                 "started, with a cap of " + format_bit_rate(drain.cap_bits_per_second())};
+    event.kind = homes.empty() ? "cordon" : "uncordon";
+    event.text = homes.empty() ? "takes no more guests" : "takes guests again";
+    event.request_id = request.request_id();
+    return event;
   });
   co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
   co_return co_await confirmed_progress(id);
@@ -211,8 +222,8 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
-  proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   co_await cluster.await_polled();
+  proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   const Time asked = now();
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
@@ -255,7 +266,7 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
     if (!done.empty()) {
       ledger_.drains.put(transaction, request.id(), ledger_.drains.revision(request.id()), drain);
     }
-    return Event{actor, "drain", listed(drain.places()), request.id(), done};
+    return Event{actor, "drain", listed(subjects_of(drain)), request.id(), done};
   });
   // A cancellation is reported only when no guest is moving any more.
   const bool cancelling = request.action() == api::UpdateDrain::CANCEL;

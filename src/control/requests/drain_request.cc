@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/requests/route_request.h"
 #include "control/reserves.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/vault_keys.h"
@@ -27,6 +28,10 @@ uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& dra
       (records.covers(drain, host) ? leaving : staying) += records.load(host).memory;
     }
     resident = std::max(resident, staying);
+  }
+  for (const ledger::Route& route : drain.routes()) {
+    if (!route.source().empty())
+      leaving += records.guest(route.guest())->definition().memory_bytes();
   }
   const double pages = (leaving + resident) / kPageSize + 1;
   return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
@@ -89,7 +94,8 @@ void check_place(const Records& records, const std::string& place) {
 proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
                                const api::DrainRequest& request) {
   const Names places(request.places().begin(), request.places().end());
-  if (places.empty() || places.size() > kMaxPlaces) {
+  const bool has_routes = !request.guests().empty() || !request.return_to().empty();
+  if ((places.empty() && !has_routes) || places.size() + request.return_to_size() > kMaxPlaces) {
     throw Error(Error::kInvalid, "name from 1 to {} racks or hosts to drain", kMaxPlaces);
   }
   if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
@@ -99,7 +105,8 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());
   for (const auto& place : places) check_place(records, place);
-  for (const auto& rack : Names(request.to().begin(), request.to().end())) {
+  if (has_routes) add_routes(records, request, drain);
+  for (const auto& rack : has_routes ? Names() : Names(request.to().begin(), request.to().end())) {
     check_rack(records, rack);
     if (places.contains(rack)) {
       throw Error(Error::kInvalid, "{} cannot be both drained and a destination", rack);
@@ -109,7 +116,10 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   drain.set_cap_bits_per_second(request.has_cap_bits_per_second() ? request.cap_bits_per_second()
                                                                   : settings.default_cap);
   check_cap(drain.cap_bits_per_second());
-  Reserves(records).check(drain);
+  const Reserves reserves(records);
+  reserves.check(drain);
+  for (const std::string& host : has_routes ? records.sources_of(drain) : Names())
+    reserves.check(records.rack_of(host), drain.cap_bits_per_second());
   drain.set_order_key(ledger::new_order_key());
   *drain.mutable_gang() = draft_gang(settings, request);
   drain.mutable_gang()->set_fingerprint_bytes(fingerprint_bytes(records, drain));
@@ -126,6 +136,12 @@ proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
   proto::DrainRecord drain = draft_drain(records, settings, request);
   drain.clear_places();
   *drain.mutable_trial() = trial;
+  drain.set_kind(proto::DrainRecord::MOVE_GUESTS);
+  drain.add_targets(rack);
+  ledger::Route& route = *drain.add_routes();
+  route.set_guest(trial.guest());
+  route.set_source(trial.source());
+  route.set_destination(trial.destination());
   const uint32_t keepers = std::ranges::count_if(
       records.hosts_in(rack), [&](const std::string& host) { return !records.cordoned(host); });
   drain.mutable_gang()->set_copies(std::clamp(keepers, 1U, settings.copies));
@@ -156,12 +172,14 @@ void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& req
   if (request.verify_full() && !gang.verify_full()) refuse("without --verify full", "cancel");
   if (request.dedup() > gang.dedup()) refuse("with more deduplication", "cancel");
   const auto is_allowed = [&](const std::string& rack) { return has(request.to(), rack); };
+  if (is_routed(open)) return;
   if (!request.to().empty() && (open.to().empty() || !std::ranges::all_of(open.to(), is_allowed))) {
     refuse("into other racks too", "cancel");
   }
 }
 
 const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft) {
+  if (const proto::DrainRecord* open = same_routes(records, draft)) return open;
   const Names hosts = records.hosts_in(draft);
   for (const auto& id : records.open_drains()) {
     const auto* open = records.ledger.drains.find(id);

@@ -1,0 +1,78 @@
+// Commands that put guests in chosen places: `vm move`, and the cordons with `uncordon --return`.
+#include "cli/drain_run.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+namespace {
+
+struct Options : DrainOptions {
+  std::vector<std::string> names;
+  std::string to;
+  bool brings_back = false;
+};
+
+void move_guests(Invocation& invocation, const Options& options) {
+  api::DrainRequest request = request_for(options);
+  request.mutable_guests()->Add(options.names.begin(), options.names.end());
+  request.add_to(options.to);
+  run_drain(invocation, request, options);
+}
+
+void set_cordon(Invocation& invocation, const Options& options, bool cordoned) {
+  api::Cordon request;
+  request.mutable_places()->Add(options.names.begin(), options.names.end());
+  request.set_cordoned(cordoned);
+  const auto reply = invocation.client().call<api::CordonResult>("POST /v1/cordons", request);
+  Json result = to_json(request);
+  result.update(to_json(reply));
+  std::string words =
+      fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned", joined(options.names));
+  if (const auto& hosts = reply.still_cordoned(); !hosts.empty()) {
+    words += fmt::format("\nStill cordoned by name: {}. To uncordon: `gangway uncordon {}`.",
+                         counted(hosts.size(), "host"), joined(hosts, " "));
+  }
+  invocation.show(result, words);
+}
+
+void cordon(Invocation& invocation, const Options& options) {
+  set_cordon(invocation, options, true);
+}
+
+void uncordon(Invocation& invocation, const Options& options) {
+  if (!options.brings_back) return set_cordon(invocation, options, false);
+  api::DrainRequest request = request_for(options);
+  request.mutable_return_to()->Add(options.names.begin(), options.names.end());
+  run_drain(invocation, request, options);
+}
+
+}  // namespace
+
+void add_move_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  const auto add = command_adder(invocation, options);
+  CLI::App* command =
+      add(*app.get_subcommand("vm"), "move", "Move guests to a host or a rack", move_guests);
+  command->add_option("NAME", options->names, "The guests")->required();
+  add_value(command, "--to", "PLACE", options->to, "The host or the rack")->required();
+  add_drain_options(command, *options);
+  command->footer(
+      "It is a drain of those guests alone, and `gangway drains` controls it. It cordons "
+      "nothing.\n\n"
+      "Exit status: 0 all are there, 1 error, 2 bad input, 3 some are not.");
+
+  add(app, "cordon", "Place no more guests in racks or on hosts", cordon)
+      ->add_option("PLACE", options->names, "Racks or hosts")
+      ->required();
+  command = add(app, "uncordon", "Let racks or hosts take guests again", uncordon);
+  command->add_option("PLACE", options->names, "Racks or hosts")->required();
+  CLI::Option* brings_back = command->add_flag(
+      "--return", options->brings_back, "Bring the guests that were drained back to their hosts");
+  const size_t own_options = command->get_options().size();
+  add_drain_options(command, *options);
+  const std::vector<CLI::Option*> all = command->get_options();
+  for (size_t i = own_options; i < all.size(); ++i) all[i]->needs(brings_back);
+  command->footer(
+      "With --return, the exit status is 3 if a guest that runs could not be returned.");
+}
+
+}  // namespace gangway::cli

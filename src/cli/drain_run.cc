@@ -1,0 +1,146 @@
+#include "cli/drain_run.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cmath>
+
+#include "cli/drain_text.h"
+#include "cli/watch.h"
+
+namespace gangway::cli {
+namespace {
+
+using proto::DrainRecord;
+
+const std::map<std::string, proto::Gang::Dedup> kDedup = {
+    {"rack", proto::Gang::RACK}, {"host", proto::Gang::HOST}, {"off", proto::Gang::OFF}};
+
+void dry_run(Invocation& invocation, const api::DrainRequest& request, const ReportFile& report) {
+  const auto plan = invocation.client().call<api::Plan>("POST /v1/plans", request, kPlanning);
+  report.write(plan);
+  invocation.show(to_json(plan), describe_plan(plan));
+  invocation.status = status_of(plan);
+}
+
+}  // namespace
+
+void add_limit_options(CLI::App* command, DrainOptions& options) {
+  add_value(command, "--cap", "RATE", options.cap,
+            "The bandwidth limit on each rack's uplink, such as 25Gbps");
+  add_value(command, "--cpu", "CORES", options.cpu,
+            "The cores of each host to use (default: 45% of them)");
+  add_value(command, "--max-pause", "TIME", options.max_pause,
+            "The longest downtime of a guest (default: 300ms)");
+  command
+      ->add_option("--verify", options.verify,
+                   "full: read all of each guest's memory in its pause, even if the kernel shows "
+                   "what was written")
+      ->check(CLI::IsMember({"auto", "full"}))
+      ->capture_default_str();
+}
+
+void add_drain_options(CLI::App* command, DrainOptions& options) {
+  add_limit_options(command, options);
+  add_value(command, "--deadline", "TIME", options.deadline,
+            "Start only if the drain can end within this time");
+  auto* report =
+      add_value(command, "--report", "FILE", options.report, "Write the report here, as JSON");
+  auto* dry_run = command->add_flag("--dry-run", options.dry_run, "Only show what would be done");
+  command->add_flag("--detach", options.detach, "Return as soon as the drain has started")
+      ->excludes(report, dry_run);
+  command->add_option("--dedup", options.dedup, "Where to look for a page before sending it")
+      ->check(CLI::IsMember(kDedup))
+      ->capture_default_str()
+      ->group("For comparison");
+  command->add_option("--compress", options.compress, "Whether to compress pages")
+      ->check(CLI::IsMember({"auto", "off"}))
+      ->capture_default_str()
+      ->group("For comparison");
+}
+
+// JSON has no such numbers: they would be sent as null, which stands for the default.
+double finite_cores(double cores) {
+  if (!std::isfinite(cores)) throw Error(Error::kInvalid, "{} is not a number of cores", cores);
+  return cores;
+}
+
+api::DrainRequest request_for(const DrainOptions& options) {
+  api::DrainRequest request;
+  if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
+  if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
+  if (options.max_pause) {
+    request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
+  }
+  if (options.deadline) {
+    request.set_deadline_seconds(to_seconds(parse_duration(*options.deadline)));
+    if (request.deadline_seconds() == 0) throw Error(Error::kInvalid, "--deadline must not be 0");
+  }
+  request.set_dedup(kDedup.at(options.dedup));
+  request.set_compress(options.compress == "auto");
+  request.set_verify_full(options.verify == "full");
+  return request;
+}
+
+ReportFile::ReportFile(const std::string& path) : path_(path) {
+  if (*this) file_ = File::open(path, O_WRONLY | O_CREAT, 0644);
+}
+
+void ReportFile::write(const google::protobuf::Message& report) const {
+  if (!*this) return;
+  const std::string text = print_json(to_json(report), 2) + "\n";
+  const auto status = std::filesystem::symlink_status(path_);
+  const Path folder = std::filesystem::absolute(path_).parent_path();
+  if (is_regular_file(status) && ::access(folder.c_str(), R_OK | W_OK) == 0)
+    return replace_file(path_, text, static_cast<int>(status.permissions()));
+  std::ignore = ::ftruncate(file_.descriptor(), 0);  // which fails for a pipe
+  file_.write(as_bytes(text));
+}
+
+api::Report fetch_report(Client& client, const std::string& drain) {
+  return client.call<api::Report>("GET /v1/drains/" + drain + "/report", api::Empty(),
+                                  {.for_ever = true});
+}
+
+// Whoever asks how a drain has ended gets status 0 only if its places may be switched off now, and
+// it has left no guest down. A guest that has gone needs no return.
+ExitStatus status_of(const api::Drain& drain) {
+  const bool is_done = drain.kind() == DrainRecord::EMPTY_PLACES
+                           ? drain.safe_to_switch_off()
+                           : drain.result() == DrainRecord::DRAINED;
+  const bool misses_one = drain.kind() == DrainRecord::MOVE_GUESTS && !drain.gone().empty();
+  return is_done && !misses_one && drain.moves().lost() == 0 ? kSuccess : kGuestsLeftBehind;
+}
+
+ExitStatus status_of(const api::Plan& plan) {
+  const auto is_refused = [](const api::PlannedMove& move) { return !move.refused().empty(); };
+  if (!plan.obstacles().empty() || std::ranges::any_of(plan.moves(), is_refused))
+    return kGuestsLeftBehind;
+  return plan.deadline_seconds() > 0 && !plan.meets_deadline() ? kError : kSuccess;
+}
+
+void see_through(Invocation& invocation, api::Drain drain, const ReportFile& report) {
+  const Progress progress = invocation.json              ? Progress::kNone
+                            : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen
+                                                         : Progress::kLines;
+  drain = watch(invocation.client(), drain, progress);
+  if (report) {
+    const api::Report latest = fetch_report(invocation.client(), drain.id());
+    report.write(latest);
+    drain = latest.drain();
+  }
+  invocation.show(to_json(drain), describe_outcome(drain));
+  invocation.status = status_of(drain);
+}
+
+void run_drain(Invocation& invocation, api::DrainRequest request, const DrainOptions& options) {
+  const ReportFile report(options.report);
+  if (options.dry_run) return dry_run(invocation, request, report);
+  request.set_request_id(random_id());
+  const auto drain = invocation.client().call<api::Drain>(
+      "POST /v1/drains", request, options.deadline ? kPlanning : Client::Waits());
+  if (options.detach) return invocation.show(to_json(drain), headline(drain));
+  see_through(invocation, drain, report);
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,64 @@
+#include "control/drain/routes.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr int kMaxSubjects = 8;
+constexpr int kMaxGone = 500;  // they go into the drain's record
+
+}  // namespace
+
+HostChecks::Fit fit_on_route(const Records& records, HostChecks& checks,
+                             const proto::GuestDefinition& guest, const std::string& place,
+                             const std::vector<std::string>& hosts) {
+  std::vector<std::string> inside, outside;
+  for (const std::string& host : hosts)
+    (place.empty() || records.is_in(place, host) ? inside : outside).push_back(host);
+  if (!place.empty() && inside.empty())
+    return {.obstacle = place + " is cordoned, or its rack has too few hosts that are not"};
+  HostChecks::Fit fit = guest.has_libvirt() ? checks.fit_of(guest, inside) : HostChecks::Fit();
+  fit.unable.insert(fit.unable.end(), outside.begin(), outside.end());
+  std::ranges::sort(fit.unable);
+  return fit;
+}
+
+bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
+                      const std::string& host) {
+  const bool has_started = records.ledger.drains.find(drain.gang().id()) != nullptr;
+  if (drain.kind() != proto::DrainRecord::RETURN_GUESTS || has_started)
+    return records.covers(drain, host) || records.cordoned(host);
+  const auto stays_cordoned = [&](const std::string& place) {
+    return records.place(place).cordoned() && !has(drain.targets(), place);
+  };
+  return stays_cordoned(host) || stays_cordoned(records.rack_of(host));
+}
+
+std::vector<std::string> subjects_of(const proto::DrainRecord& drain) {
+  if (!is_routed(drain)) return {drain.places().begin(), drain.places().end()};
+  if (drain.kind() == proto::DrainRecord::RETURN_GUESTS)
+    return {drain.targets().begin(), drain.targets().end()};
+  std::vector<std::string> guests(std::min(drain.routes_size(), kMaxSubjects));
+  for (size_t i = 0; i < guests.size(); ++i) guests[i] = drain.routes(i).guest();
+  if (drain.routes_size() > kMaxSubjects) guests.emplace_back("...");
+  return guests;
+}
+
+google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
+                                                               const proto::DrainRecord& drain) {
+  google::protobuf::RepeatedPtrField<api::Straggler> gone;
+  for (const ledger::Route& route : drain.routes()) {
+    if (gone.size() == kMaxGone) break;
+    const proto::GuestRecord* guest = records.guest(route.guest());
+    if (guest != nullptr &&
+        (guest->owner() == route.source() || records.is_in(route.destination(), guest->owner()))) {
+      continue;
+    }
+    api::Straggler& entry = *gone.Add();
+    entry.set_guest(route.guest());
+    entry.set_reason(guest == nullptr ? "no host lists it as running"
+                                      : "it has gone to " + guest->owner());
+  }
+  return gone;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,31 @@
+// What differs in a drain that moves chosen guests to chosen places, and empties nothing.
+#pragma once
+
+#include "control/drain/host_checks.h"
+#include "ledger/rules/routes.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+inline bool is_routed(const proto::DrainRecord& drain) {
+  return drain.kind() != proto::DrainRecord::EMPTY_PLACES;
+}
+
+// As HostChecks::fit_of(), for any guest. If `place` is not empty, all hosts outside it are unable.
+HostChecks::Fit fit_on_route(const Records& records, HostChecks& checks,
+                             const proto::GuestDefinition& guest, const std::string& place,
+                             const std::vector<std::string>& hosts);
+
+// Whether the host is cordoned once this drain has started. A dry run has changed no cordon yet.
+bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
+                      const std::string& host);
+
+// What the drain is about, as in api::Drain::places: the places that it empties, the first few
+// guests that it moves, or the places to which it returns them.
+std::vector<std::string> subjects_of(const proto::DrainRecord& drain);
+
+// The guests that are at neither end of their routes, as in api::Drain::gone.
+google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
+                                                               const proto::DrainRecord& drain);
+
+}  // namespace gangway::control

@@ -1,0 +1,43 @@
+// Drains of chosen guests.
+#include "domains_fixture.h"
+
+namespace gangway::control {
+namespace {
+
+api::DrainRequest move_of(const std::string& guest, const std::string& to) {
+  api::DrainRequest request;
+  request.add_guests(guest);
+  request.add_to(to);
+  return request;
+}
+
+TEST_F(DomainsTest, AMoveOutlastsItsCoordinatorAndKeepsOtherDrainsFromItsGuest) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(move_of("web", kDestination));
+    EXPECT_EQ((co_await start(move_of("web", kDestination))).id(), started.id());
+    EXPECT_EQ(co_await failure_of(start(move_of("web", kThird))), Error::kConflict);
+    EXPECT_EQ(co_await failure_of(start(request("r3"))), Error::kConflict);
+    co_await depose();
+    racks_->hold_orders = false;
+    const api::Drain ended = co_await finish(started);
+    EXPECT_EQ(ended.result(), proto::DrainRecord::DRAINED);
+    EXPECT_FALSE(ended.safe_to_switch_off());
+    EXPECT_EQ(vm().host(), kDestination);
+  });
+}
+
+TEST_F(CoordinatorTest, GuestsReturnFromWhereverLaterDrainsHaveTakenThem) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    co_await drain("r2", "r3");
+    api::DrainRequest back;
+    back.add_return_to("r1");
+    EXPECT_EQ((co_await finish(co_await start(back))).moves().committed(), 12);
+    const api::VmList list = guest_api().list_vms();
+    for (const api::Vm& vm : list.vms()) EXPECT_THAT(vm.name(), testing::StartsWith(vm.host()));
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -14,7 +14,8 @@
 namespace gangway::api {
 namespace {
 
-using control::ClusterApi, control::DomainApi, control::DrainApi, control::GuestApi;
+using control::ClusterApi, control::DomainApi, control::DrainApi, control::GuestApi,
+    control::RollApi;
 
 constexpr Duration kPromptRequest = 1s;  // no client gives a request up so soon
 
@@ -59,6 +60,7 @@ Service::Service(control::Coordinator& coordinator, ledger::Ledger& ledger,
                  const ledger::Election& election, net::Network& network)
     : coordinator_(coordinator), ledger_(ledger), election_(election), network_(network) {
   add_drain_routes();
+  add_roll_routes();
   add_place_routes();
   add_guest_routes();
   add_health_routes();
@@ -136,6 +138,24 @@ void Service::add_drain_routes() {
     coordinator_.reconciler()->record_of(in.id());  // it throws if there is none
     return at_once(history_.of(in.id()));
   });
+}
+
+void Service::add_roll_routes() {
+  // Says what a roll would do, and changes nothing.
+  routes_.add<RollRequest, RollPlan>("POST /v1/roll-plans",
+                                     [this](auto in, auto&) { return rolls_.plan(in); });
+  // Starts a roll, or takes over the open one of the same racks.
+  routes_.add<RollRequest, Roll>("POST /v1/rolls", pass_to(rolls_, &RollApi::start));
+  // Lists the rolls.
+  routes_.add<Empty, RollList>("GET /v1/rolls",
+                               [this](auto, auto&) { return at_once(rolls_.list()); });
+  // Gives a roll's progress.
+  routes_.add<RollId, Roll>("GET /v1/rolls/{id}",
+                            [this](auto in, auto&) { return at_once(rolls_.get(in.id())); });
+  // Tells a roll how its commands have ended, takes its next steps, and says which command to run.
+  routes_.add<AdvanceRoll, Roll>("POST /v1/rolls/{id}/advance", pass_to(rolls_, &RollApi::advance));
+  // Ends a roll. Its cordons and its open drains stay.
+  routes_.add<RollId, Roll>("POST /v1/rolls/{id}/cancel", pass_to(rolls_, &RollApi::cancel));
 }
 
 void Service::add_place_routes() {

@@ -6,6 +6,7 @@
 #include "control/requests/domain_api.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/guest_api.h"
+#include "control/requests/roll_api.h"
 #include "ledger/server/election.h"
 #include "net/network.h"
 
@@ -24,6 +25,7 @@ class Service {
  private:
   Task<Response> answer_change(const Request& request);
   void add_drain_routes();
+  void add_roll_routes();
   void add_place_routes();
   void add_guest_routes();
   void add_health_routes();
@@ -31,6 +33,7 @@ class Service {
 
   control::Coordinator& coordinator_;
   control::DrainApi drains_{coordinator_};
+  control::RollApi rolls_{coordinator_};
   control::DomainApi domains_{coordinator_};
   control::GuestApi guests_{coordinator_};
   control::ClusterApi cluster_{coordinator_};

@@ -1,6 +1,10 @@
 #include "base/units.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <initializer_list>
 
 #include "base/error.h"
@@ -13,14 +17,25 @@ struct Unit {
   double scale;
 };
 
-double parse(std::string_view text, std::initializer_list<Unit> units, std::string_view expected) {
-  double number = 0;
-  const auto [rest, problem] = std::from_chars(text.begin(), text.end(), number);
-  if (problem == std::errc() && number >= 0) {
-    for (const Unit& unit : units) {
-      const double value = number * unit.scale;
-      if (std::string_view(rest, text.end()) == unit.suffix && value < 9e18) return value;
-    }
+// Reads up to `max_terms` numbers with ever smaller units, as in "1h30m" or "7 min 5 s".
+double parse(std::string_view text, std::initializer_list<Unit> units, std::string_view expected,
+             int max_terms = 1) {
+  const auto skip = [&](const char* from, auto test) {
+    return std::find_if_not(from, text.end(), test);
+  };
+  double sum = 0, last_scale = INFINITY;
+  for (const char* next = skip(text.begin(), absl::ascii_isspace); max_terms-- > 0;) {
+    double number = 0;
+    const auto [rest, problem] = std::from_chars(next, text.end(), number);
+    const char* suffix = skip(rest, absl::ascii_isspace);
+    next = skip(suffix, absl::ascii_isalpha);
+    const Unit* unit = std::ranges::find(units, std::string_view(suffix, next), &Unit::suffix);
+    if (problem != std::errc() || !(number >= 0) || unit == units.end() ||
+        unit->scale >= last_scale)
+      break;
+    sum += number * (last_scale = unit->scale);
+    next = skip(next, absl::ascii_isspace);
+    if (next == text.end() && sum < 9e18) return sum;
   }
   throw Error(Error::kInvalid, "\"{}\" is not {}", text, expected);
 }
@@ -36,19 +51,30 @@ std::string format_decimal(double value, std::string_view unit) {
 }  // namespace
 
 uint64_t parse_size(std::string_view text) {
-  return parse(text, {{"B", 1}, {"KiB", kKiB}, {"MiB", kMiB}, {"GiB", kGiB}, {"TiB", 1024 * kGiB}},
+  return parse(text,
+               {{"B", 1},
+                {"KiB", kKiB},
+                {"MiB", kMiB},
+                {"GiB", kGiB},
+                {"TiB", 1024 * kGiB},
+                {"kB", 1e3},
+                {"MB", 1e6},
+                {"GB", 1e9},
+                {"TB", 1e12}},
                "a size such as 256MiB or 8GiB");
 }
 
 uint64_t parse_bit_rate(std::string_view text) {
-  return parse(text, {{"bps", 1}, {"kbps", 1e3}, {"Kbps", 1e3}, {"Mbps", 1e6}, {"Gbps", 1e9}},
-               "a rate such as 400Mbps or 2.5Gbps");
+  return parse(
+      text,
+      {{"bps", 1}, {"kbps", 1e3}, {"Kbps", 1e3}, {"Mbps", 1e6}, {"Gbps", 1e9}, {"Tbps", 1e12}},
+      "a rate such as 400Mbps or 2.5Gbps");
 }
 
 Duration parse_duration(std::string_view text) {
   return Duration(static_cast<int64_t>(
-      parse(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}},
-            "a time such as 300ms, 20s or 5m")));
+      parse(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}},
+            "a time such as 300ms, 20s or 1h30m", /*max_terms=*/3)));
 }
 
 std::string format_bytes(double bytes) { return format_decimal(bytes, "B"); }

@@ -94,6 +94,9 @@ static void refuse_empty_words(const std::vector<std::string_view>& words) {
     // Without quotes that variable leaves no word, and a file may have any name, even `--dry-run`.
     if (before == "--report" && word.starts_with("--"))
       throw Error(Error::kInvalid, "`--report` needs a file, but is followed by `{}`", word);
+    if ((before == "--run" || before == "--check" || before == "--reason") &&
+        word.starts_with("--"))
+      throw Error(Error::kInvalid, "`{}` needs a value, but is followed by `{}`", before, word);
     before = word;
   }
 }
@@ -130,6 +133,7 @@ int run_command_line(int argc, char** argv) {
       ->type_name("TIME");
   app.add_flag("--json", invocation.json, "Print JSON");
   add_drain_commands(app, invocation);
+  add_roll_commands(app, invocation);
   add_status_commands(app, invocation);
   add_doctor_command(app, invocation);
   add_place_commands(app, invocation);
@@ -143,6 +147,7 @@ int run_command_line(int argc, char** argv) {
       "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
       "  gangway drain r07             returns when r07 may be switched off\n"
       "  gangway uncordon r07 --return afterwards\n\n"
+      "`gangway roll` does that for one rack after another.\n"
       "`gangway COMMAND --help` says more.");
 
   try {

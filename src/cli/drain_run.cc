@@ -7,6 +7,7 @@
 
 #include "cli/drain_text.h"
 #include "cli/watch.h"
+#include "cli/window.h"
 
 namespace gangway::cli {
 namespace {
@@ -38,12 +39,14 @@ void add_limit_options(CLI::App* command, DrainOptions& options) {
                    "what was written")
       ->check(CLI::IsMember({"auto", "full"}))
       ->capture_default_str();
+  add_value(command, "--reason", "TEXT", options.reason,
+            "Such as a ticket, for the report and the events");
 }
 
 void add_drain_options(CLI::App* command, DrainOptions& options) {
   add_limit_options(command, options);
   add_value(command, "--deadline", "TIME", options.deadline,
-            "Start only if the drain can end within this time");
+            "Start only if it can end by then, such as 06:00 or 1h30m");
   auto* report =
       add_value(command, "--report", "FILE", options.report, "Write the report here, as JSON");
   auto* dry_run = command->add_flag("--dry-run", options.dry_run, "Only show what would be done");
@@ -72,10 +75,8 @@ api::DrainRequest request_for(const DrainOptions& options) {
   if (options.max_pause) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   }
-  if (options.deadline) {
-    request.set_deadline_seconds(to_seconds(parse_duration(*options.deadline)));
-    if (request.deadline_seconds() == 0) throw Error(Error::kInvalid, "--deadline must not be 0");
-  }
+  if (options.deadline) request.set_deadline_seconds(to_seconds(parse_window(*options.deadline)));
+  request.set_reason(options.reason);
   request.set_dedup(kDedup.at(options.dedup));
   request.set_compress(options.compress == "auto");
   request.set_verify_full(options.verify == "full");

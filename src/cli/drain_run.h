@@ -20,6 +20,7 @@ struct DrainOptions {
   // `mixed-sizes`. Turn it on, with a longer --max-pause, if you do not trust that record on your
   // kernel. See journal/short-pause.md and journal/full-read.md.
   std::string verify = "auto";
+  std::string reason;
   std::string report;
   bool dry_run = false;
   bool detach = false;

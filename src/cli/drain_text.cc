@@ -377,10 +377,12 @@ std::string describe_report(const api::Report& report) {
   for (const proto::EventRecord& event : report.restarts()) {
     restarts.add({local_time(event.unix_ms()), event.subject(), event.kind(), event.text()});
   }
-  return fmt::format("{}Started by {} at {}.\n\n{}{}{}{}", headline(report.drain()),
-                     report.drain().started_by(), local_time(report.drain().started_unix_ms()),
-                     moves.text(), report.restarts().empty() ? "" : "\n", restarts.text(),
-                     describe_outcome(report.drain()));
+  return fmt::format(
+      "{}Started by {} at {}.\n{}\n{}{}{}{}", headline(report.drain()), report.drain().started_by(),
+      local_time(report.drain().started_unix_ms()),
+      report.drain().reason().empty() ? "" : "Reason: " + report.drain().reason() + "\n",
+      moves.text(), report.restarts().empty() ? "" : "\n", restarts.text(),
+      describe_outcome(report.drain()));
 }
 
 std::string describe_drains(const api::DrainList& list) {

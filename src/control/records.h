@@ -7,6 +7,7 @@
 
 #include "base/lists.h"
 #include "ledger/server/ledger.h"
+#include "proto/roll.pb.h"
 #include "proto/roster.pb.h"
 #include "proto/upgrade.pb.h"
 
@@ -42,6 +43,7 @@ class Records {
   ledger::Table<proto::ControlSettings> settings{ledger.cache, "settings"};  // by control host
   ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
+  ledger::Table<api::Roll> rolls{ledger.cache, "rolls"};
   ledger::Table<proto::Roster> rosters{ledger.cache, "rosters"};
   // These two are empty after the upgrade: see old_domains.h.
   ledger::Table<proto::OldMark> old_leftovers{ledger.cache, "leftovers"};

@@ -26,7 +26,7 @@ void avoid_failed_hosts(Problem& problem, int number) {
 }
 
 Placement solve(const Problem& problem) {
-  return schedule(problem, spread(problem, search(problem)));
+  return schedule(problem, spread(problem, search_preferred_first(problem)));
 }
 
 }  // namespace

@@ -60,6 +60,7 @@ struct Problem {
   struct Rack {
     double bytes_per_second = 0;  // its cap, each way
     std::vector<Sample> held;     // there already, or on their way
+    bool is_preferred = false;    // it takes all the movers that fit
   };
   struct Host {  // one that may take guests
     int rack = 0;
@@ -113,6 +114,7 @@ Placement place(const Problem& problem);
 // The steps of place(). An Assignment has each mover's host, or kNowhere.
 using Assignment = std::vector<int>;
 Assignment search(const Problem& problem);
+Assignment search_preferred_first(const Problem& problem);
 Assignment spread(const Problem& problem, const Assignment& packed);
 Placement schedule(const Problem& problem, const Assignment& assignment);
 

@@ -60,7 +60,14 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
         lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=drain)["safe_to_switch_off"]
     )
     call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
-    for route in [route for route in ROUTES if route.startswith("GET")]:
+    rolled = {"racks": ["r01"], "runner": "7"}
+    assert call("POST /v1/roll-plans", rolled)["moves"] == 0
+    roll = call("POST /v1/rolls", rolled)["id"]
+    call("POST /v1/rolls/{id}/advance", {"runner": "8"}, id=roll, status=409)
+    wait_for(lambda: call("POST /v1/rolls/{id}/advance", {"runner": "7"}, id=roll)["run_now"])
+    call("POST /v1/rolls/{id}/cancel", id=roll)
+    assert call("GET /v1/rolls/{id}", id=roll)["state"] == "CANCELLED"
+    for route in [route for route in ROUTES if route.startswith("GET") and "rolls/" not in route]:
         call(route, id=drain, name="web-0001", status=404 if route.endswith("/definition") else 200)
     call("POST /v1/vms/{name}/settle", {"host": "r02-h01"}, name="web-0001", status=404)
     call("GET /v1/drains/{id}/history", id="nope", status=404)
@@ -111,10 +118,12 @@ def test_only_administrators_change_anything_and_hosts_see_nothing(lab):
     lab.up(scenario(vms(count=2)))
     lab.drain("r01")
     address, viewer = coordinator_address(lab), issue(lab, "viewer", "vera")
+    roll = Api(lab).json("POST /v1/rolls", {"racks": ["r01"], "runner": "7"})["id"]
     before = Api(lab).json("GET /v1/events")
     drain = Api(lab, viewer).json("GET /v1/drains")["drains"][0]["id"]
     for pattern in ROUTES:
-        route = pattern.format(id=drain, name="web-0001", rack="r01", host="r01-h01")
+        which = roll if "/rolls" in pattern else drain
+        route = pattern.format(id=which, name="web-0001", rack="r01", host="r01-h01")
         may_see = route.startswith("GET") and not route.endswith(("/image", "/definition"))
         assert Api(lab, viewer).status(route) == (200 if may_see else 403), route
         for host in ("r01-h01", "control-1"):

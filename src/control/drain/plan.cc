@@ -118,6 +118,7 @@ class Planner {
     caps_.push_back(cap_of(name));
     problem_.racks.push_back({.bytes_per_second = caps_.back() / 8.0 / drains,
                               .held = {survey_.held(name).begin(), survey_.held(name).end()}});
+    problem_.racks.back().is_preferred = has(drain_.prefer(), name);
     if (!drain_.to().empty() && !has(drain_.to(), name)) return;
 
     const auto staying = [&](const std::string& host) {

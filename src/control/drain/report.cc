@@ -7,16 +7,6 @@
 namespace gangway::control {
 namespace {
 
-void add(proto::PageCounts& sum, const proto::PageCounts& more) {
-  const auto* descriptor = proto::PageCounts::descriptor();
-  const auto* reflection = proto::PageCounts::GetReflection();
-  for (int i = 0; i < descriptor->field_count(); ++i) {
-    const auto* field = descriptor->field(i);
-    reflection->SetUInt64(&sum, field,
-                          reflection->GetUInt64(sum, field) + reflection->GetUInt64(more, field));
-  }
-}
-
 // A move's last pause, by all that is known of it. Without the source's statistics it may have been
 // longer.
 uint64_t pause_us_of(const proto::MoveRecord& move) {
@@ -105,7 +95,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();
     totals.set_without_stats(totals.without_stats() + !move.has_stats());
-    add(*progress.mutable_pages(), stats.pages());
+    add_counts(*progress.mutable_pages(), stats.pages());
     const proto::PauseStats& pause = stats.pause();
     if (move.outcome() == proto::MoveRecord::REDIRECTED) {
       totals.set_redirected(totals.redirected() + 1);
@@ -117,7 +107,7 @@ void add_moves(const Records& records, api::Drain& progress) {
                                (move.abort_cause() == proto::MoveRecord::DEVICE_WROTE));
       continue;
     }
-    add(committed, stats.pages());
+    add_counts(committed, stats.pages());
     totals.set_committed(totals.committed() + 1);
     totals.set_read_in_full(totals.read_in_full() +
                             (pause.source().read_all() || pause.destination().read_all()));
@@ -148,6 +138,20 @@ std::vector<const proto::EventRecord*> restarts_in(const Records& records, const
 
 }  // namespace
 
+void add_counts(google::protobuf::Message& sum, const google::protobuf::Message& more) {
+  const auto* fields = sum.GetReflection();
+  for (int i = 0; i < sum.GetDescriptor()->field_count(); ++i) {
+    const auto* field = sum.GetDescriptor()->field(i);
+    if (field->cpp_type() == google::protobuf::FieldDescriptor::CPPTYPE_UINT32) {
+      fields->SetUInt32(&sum, field,
+                        fields->GetUInt32(sum, field) + fields->GetUInt32(more, field));
+    } else {
+      fields->SetUInt64(&sum, field,
+                        fields->GetUInt64(sum, field) + fields->GetUInt64(more, field));
+    }
+  }
+}
+
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   api::Drain progress;
   progress.set_id(drain.gang().id());
@@ -163,6 +167,7 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_compress(drain.gang().compress());
   progress.set_verify_full(drain.gang().verify_full());
   progress.set_started_by(drain.started_by());
+  progress.set_reason(drain.reason());
   progress.set_stalled_on(drain.stalled_on());
   progress.set_started_unix_ms(drain.started_unix_ms());
   progress.set_elapsed_seconds(std::max<int64_t>(0, unix_ms() - drain.started_unix_ms()) / 1e3);

@@ -5,6 +5,9 @@
 
 namespace gangway::control {
 
+// For two messages of one type that has only counts.
+void add_counts(google::protobuf::Message& sum, const google::protobuf::Message& more);
+
 // Returns what the ledger alone knows of an open drain: its settings, and sums over its decided
 // moves.
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);

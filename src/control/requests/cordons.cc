@@ -1,6 +1,7 @@
 #include "control/requests/cordons.h"
 
 #include "control/requests/drain_request.h"
+#include "control/roll/roller.h"
 
 namespace gangway::control {
 namespace {
@@ -14,6 +15,18 @@ void check_not_draining(const Records& records, const std::string& place) {
   }
 }
 
+void check_no_command_runs(const Records& records, const std::string& place) {
+  for (const auto& [id, stored] : records.rolls.all()) {
+    for (const api::Roll::Rack& rack : stored.record.racks()) {
+      if (!is_open(stored.record) || rack.name() != place || !may_be_running(rack)) continue;
+      throw Error(
+          Error::kConflict,
+          "roll {1} may be switching {0} off; wait for it, or run `gangway rolls cancel {1}`",
+          place, id);
+    }
+  }
+}
+
 }  // namespace
 
 void check_cordons(const Records& records, const Names& places, bool cordoned) {
@@ -22,6 +35,7 @@ void check_cordons(const Records& records, const Names& places, bool cordoned) {
     records.ledger.places.require_readable(place);
     if (cordoned) continue;
     check_not_draining(records, place);
+    check_no_command_runs(records, place);
     const std::string& rack = records.rack_of(place);
     if (records.place(rack).cordoned() && !places.contains(rack))
       throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);

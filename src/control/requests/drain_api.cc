@@ -59,7 +59,8 @@ std::string describe_start(const proto::DrainRecord& drain) {
                                ? "to move to " + listed(drain.targets())
                            : is_routed(drain) ? "uncordoned, and its guests are to return"
                                               : "started";
-  return fmt::format("{}, with a cap of {}", what, format_bit_rate(drain.cap_bits_per_second()));
+  return fmt::format("{}, with a cap of {}{}{}", what, format_bit_rate(drain.cap_bits_per_second()),
+                     drain.reason().empty() ? "" : ": ", drain.reason());
 }
 
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.

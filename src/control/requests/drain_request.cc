@@ -8,6 +8,7 @@
 #include "ledger/rules/vault_keys.h"
 
 #include "base/cpu_limiter.h"
+#include "base/names.h"
 
 namespace gangway::control {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kDefaultPause = 300ms;
 constexpr Duration kMinPause = 1ms;
 constexpr Duration kMaxPause = 24h;
+constexpr size_t kMaxReasonBytes = 500;
 constexpr size_t kMaxPlaces = 100;  // they are cordoned in the transaction that starts the drain
 
 // The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
@@ -113,6 +115,13 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
     }
     drain.add_to(rack);
   }
+  for (const auto& rack : Names(request.prefer().begin(), request.prefer().end())) {
+    check_rack(records, rack);
+    drain.add_prefer(rack);
+  }
+  if (request.reason().size() > kMaxReasonBytes)
+    throw Error(Error::kInvalid, "a reason may have at most {} bytes", kMaxReasonBytes);
+  drain.set_reason(printable(request.reason(), Newlines::kReplace));
   drain.set_cap_bits_per_second(request.has_cap_bits_per_second() ? request.cap_bits_per_second()
                                                                   : settings.default_cap);
   check_cap(drain.cap_bits_per_second());

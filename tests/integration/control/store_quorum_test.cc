@@ -1,6 +1,7 @@
 // Drains of hosts on which members of the store run.
 #include <gmock/gmock.h>
 
+#include "control/requests/roll_api.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -58,6 +59,26 @@ TEST_F(StoreQuorumTest, RefusesToTakeAwayTheStoresMajority) {
     co_await add_hosts("both");
     co_await expect_refusal("both");
     EXPECT_EQ((co_await drain("c1")).result(), proto::DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(StoreQuorumTest, ARollStartsNoRackThatTheStoreNeeds) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    RollApi rolls(coordinator());
+    api::RollRequest request;
+    for (const char* rack : {"rack-c1", "rack-c2"}) request.add_racks(rack);
+    request.set_runner(7);
+    request.set_at_once(2);
+    EXPECT_EQ(co_await failure_of(rolls.start(request, "ada")), Error::kConflict);
+    request.set_at_once(1);
+    api::AdvanceRoll next;
+    next.set_id((co_await rolls.start(request, "ada")).id());
+    next.set_runner(7);
+    co_await kill_member(2);
+    const api::Roll roll = co_await rolls.advance(next, "ada");
+    EXPECT_THAT(roll.racks(0).waiting_for(), HasSubstr("c2 is down"));
+    EXPECT_FALSE(coordinator().records().cordoned("c1"));
   });
 }
 

@@ -13,9 +13,20 @@ TEST(Units, AreParsed) {
   EXPECT_EQ(parse_duration("5m"), 5min);
 }
 
+TEST(Units, AreReadAsTheyArePrinted) {
+  EXPECT_EQ(parse_size(format_bytes(7.5e9)), 7'500'000'000);
+  EXPECT_EQ(parse_size(" 8 GiB "), 8 * kGiB);
+  EXPECT_EQ(parse_bit_rate(format_bit_rate(25e9)), 25'000'000'000);
+  for (const Duration time : {Duration(300ms), Duration(61500ms), Duration(425s)})
+    EXPECT_EQ(parse_duration(format_duration(time)), time);
+  EXPECT_EQ(parse_duration("1h30m"), 90min);
+}
+
 TEST(Units, AreRefusedWithAnExample) {
+  for (const char* text : {"1h30", "30m1h", "1h-5m", "1m1min"})
+    EXPECT_THAT([&] { parse_duration(text); }, Fails(Error::kInvalid, "or 1h30m")) << text;
   for (const char* text :
-       {"", "8", "GiB", "8GB", "8 GiB", "-1GiB", "nanGiB", "infGiB", "1e30GiB"}) {
+       {"", "8", "GiB", "8Gb", "8 G iB", "1GiB 5MiB", "-1GiB", "nanGiB", "infGiB", "1e30GiB"}) {
     EXPECT_THAT([&] { parse_size(text); }, Fails(Error::kInvalid, "such as 256MiB")) << text;
   }
   EXPECT_THAT([] { parse_bit_rate("25GBps"); }, Fails(Error::kInvalid, "such as 400Mbps"));

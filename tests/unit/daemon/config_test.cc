@@ -56,7 +56,7 @@ TEST_F(ConfigTest, ReadsBothKindsOfHost) {
 TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
   expect_refused(kHost, "memory =", "memroy =", "d.toml:5: memroy: unknown key");
   expect_refused(kHost, "\"1GiB\"", "1", "d.toml:5: memory: must be a size");
-  expect_refused(kHost, "1GiB", "1GB", "d.toml:5: memory: \"1GB\" is not a size");
+  expect_refused(kHost, "1GiB", "1Gb", "d.toml:5: memory: \"1Gb\" is not a size");
   expect_refused(kHost, "1GiB", "0GiB", "d.toml:5: memory: must be at least");
   expect_refused(kHost, "key =", "# key =", "d.toml:8: tls.key: missing");
   expect_refused(kHost, "0.0.1:7420", "0.0.1", "d.toml:4: control_hosts:");

@@ -1,0 +1,328 @@
+#include "control/roll/roller.h"
+
+#include "control/drain/report.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/cordons.h"
+#include "control/requests/drain_api.h"
+#include "control/roll/hosts_back.h"
+
+namespace gangway::control {
+namespace {
+
+using api::Roll;
+
+// For a rack that has been emptied to be safe, or for a drain to be allowed. A change of
+// coordinator or a restart of a daemon is over by then.
+constexpr Duration kPatience = 2min;
+constexpr int kMaxStayed = 50;  // they go into the roll's record
+
+void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
+  rack.set_step(step);
+  rack.set_since_unix_ms(unix_ms());
+  rack.clear_failure();
+  if (step != Roll::Rack::DRAINING && step != Roll::Rack::RETURNING) return;
+  rack.set_request_id(random_id());
+  rack.clear_drain();
+  rack.clear_boots();
+}
+
+void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
+  rack.clear_stayed();
+  for (const auto* guests : {&drain.lost(), &drain.refusals(), &drain.gone()}) {
+    for (api::Straggler guest : *guests) {
+      guest.set_reason(excerpt(guest.reason()));
+      if (rack.stayed_size() < kMaxStayed) *rack.add_stayed() = std::move(guest);
+    }
+  }
+}
+
+std::string why_it_failed(const api::Drain& drain) {
+  if (drain.result() == proto::DrainRecord::CANCELLED) return "was cancelled";
+  if (drain.moves().lost() > 0) return "has seen guests go down";
+  if (drain.result() == proto::DrainRecord::DRAINED) return "";
+  if (drain.moves().refused() > 0) return "has left guests behind";
+  return "is not complete: " +
+         (drain.stalled_on().empty() ? drain.not_safe_because() : drain.stalled_on());
+}
+
+}  // namespace
+
+const Roll& stored_roll(const Records& records, const std::string& id) {
+  if (const Roll* roll = records.rolls.find(id)) return *roll;
+  records.rolls.require_readable(id);
+  throw Error(Error::kNotFound, "there is no roll {:.64}; see `gangway rolls list`", id);
+}
+
+Roller::Roller(Coordinator& coordinator, const std::string& id, std::string actor)
+    : coordinator_(coordinator),
+      actor_(std::move(actor)),
+      roll_(stored_roll(cluster_.records, id)) {}
+
+Task<> Roller::take_over(api::RollRequest request) {
+  if (request.runner() == roll_.request().runner()) co_return;  // a repeat
+  for (const auto* names : {&request.ran(), &request.rerun()}) {
+    for (const std::string& name : *names) {
+      if (rack_named(name).step() == Rack::RUNNING) continue;
+      throw Error(Error::kInvalid, "the command of {} is not in doubt; leave that option out",
+                  name);
+    }
+  }
+  for (Rack& rack : *roll_.mutable_racks()) {
+    const bool has_failed = !rack.failure().empty();
+    if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
+      set_step(rack, Rack::BOOTING);
+    } else if (may_be_running(rack) && !has(request.rerun(), rack.name())) {
+      throw Error(
+          Error::kConflict,
+          "roll {1} cannot know whether its command for {0} has ended. Make sure that it "
+          "has, and repeat this with `--ran {0}` if its work is done, or with `--rerun {0}`",
+          rack.name(), roll_.id());
+    } else if (rack.step() == Rack::DRAINED || rack.step() == Rack::RUNNING) {
+      set_step(rack, Rack::DRAINING);  // guests may have come since
+    } else if (has_failed || rack.step() == Rack::BOOTING) {
+      set_step(rack, rack.step());
+    }
+  }
+  roll_.set_state(Roll::RUNNING);
+  roll_.clear_cause();
+  roll_.clear_stopped_because();
+  roll_.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
+                                                      : 0);
+  const bool is_new = roll_.request().runner() == 0;
+  *roll_.mutable_request() = request;
+  co_await save(listed(request.racks()), is_new ? "" : "goes on");
+}
+
+Task<> Roller::cancel() {
+  if (!is_open(roll_)) co_return;
+  roll_.set_state(Roll::CANCELLED);
+  co_await save(listed(roll_.request().racks()), "cancelled");
+}
+
+Task<> Roller::advance(api::AdvanceRoll request) {
+  if (!is_open(roll_)) co_return;
+  if (request.runner() == 0 || request.runner() != roll_.request().runner())
+    throw Error(Error::kConflict, "another `gangway roll` has taken over roll {}", roll_.id());
+  for (const auto& outcome : request.outcomes()) co_await note_outcome(outcome);
+
+  const auto is_at = [&](const Rack& rack, Rack::Step step) {
+    return roll_.state() == Roll::RUNNING && rack.step() == step;
+  };
+  for (Rack& rack : *roll_.mutable_racks()) {
+    if (is_at(rack, Rack::BOOTING)) co_await await_hosts(rack);
+    if (is_at(rack, Rack::RETURNING)) co_await reopen(rack);
+  }
+  if (roll_.state() == Roll::RUNNING) co_await start_next_racks();
+  for (Rack& rack : *roll_.mutable_racks()) {
+    if (is_at(rack, Rack::DRAINING)) co_await follow_drain(rack);
+  }
+  // This comes last, and is for one rack, so that nothing delays the reply once that is found safe.
+  for (Rack& rack : *roll_.mutable_racks()) {
+    if ((is_at(rack, Rack::DRAINED) || is_at(rack, Rack::RUNNING)) &&
+        !has(request.running(), rack.name()) && roll_.run_now().empty()) {
+      co_await allow_command(rack);
+    }
+  }
+}
+
+Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
+  Rack& rack = rack_named(outcome.rack());
+  const bool is_check = outcome.step() == Rack::CHECKING;
+  if (!is_check && outcome.step() != Rack::RUNNING)
+    throw Error(Error::kInvalid, "only the steps RUNNING and CHECKING have outcomes");
+  if (rack.step() != outcome.step() || !rack.failure().empty()) co_return;  // a repeat
+  if (!outcome.failure().empty()) {
+    const std::string reason =
+        fmt::format("its {} {}", is_check ? "check" : "command", excerpt(outcome.failure()));
+    co_return co_await stop(rack, is_check ? Roll::CHECK : Roll::COMMAND, reason);
+  }
+  co_await enter(rack, is_check ? Rack::RETURNING : Rack::BOOTING,
+                 is_check ? "" : "its command has succeeded");
+}
+
+// Racks start together, once all before them are done. One that started beside another's return
+// would take that rack's guests along. They are cordoned at once, or they would get each other's.
+Task<> Roller::start_next_racks() {
+  api::DrainRequest next = drain_request();
+  for (const Rack& rack : roll_.racks()) {
+    if (rack.step() == Rack::DONE) continue;
+    if (rack.step() != Rack::WAITING) co_return;
+    if (std::cmp_less(next.places_size(), roll_.request().at_once())) next.add_places(rack.name());
+  }
+  if (next.places().empty()) {
+    roll_.set_state(Roll::DONE);
+    co_return co_await save(listed(roll_.request().racks()),
+                            fmt::format("ended, after {} moves", roll_.moves().committed()));
+  }
+  Rack& first = rack_named(next.places(0));
+  first.set_since_unix_ms(roll_.changed_unix_ms());
+  proto::DrainRecord all;
+  *all.mutable_places() = next.places();
+  const Time asked = now();
+  co_await cluster_.quorum.refresh_for(all, asked);
+  if (const std::string why = cluster_.quorum.why_needed(all, asked); !why.empty()) {
+    // A control host of the last rack may still be booting.
+    const Duration patience = from_seconds(roll_.request().host_timeout_seconds());
+    co_return co_await wait_or_stop(first, patience, Roll::REFUSED, why);
+  }
+  if (const std::string why = co_await why_window_is_missed(next); !why.empty())
+    co_return co_await stop(first, Roll::WINDOW, why);
+  const Names names(next.places().begin(), next.places().end());
+  for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
+  co_await save("", "", names);
+}
+
+// The racks that are done show how long the commands take, and correct a plan that is too short.
+Task<std::string> Roller::why_window_is_missed(api::DrainRequest next) {
+  if (roll_.until_unix_ms() == 0) co_return "";
+  const api::Plan plan = co_await DrainApi(coordinator_).plan_drain(next);
+  double drains =
+      std::max(plan.seconds(), plan.host_seconds()) * (roll_.request().return_guests() ? 2 : 1);
+  double work = 0;
+  for (const Rack& rack : roll_.racks()) {
+    drains = std::max(drains, rack.drain_seconds());
+    work = std::max(work, rack.work_seconds());
+  }
+  const Duration needed = from_seconds(drains + work);
+  const Duration left = std::max<int64_t>(0, roll_.until_unix_ms() - unix_ms()) * 1ms;
+  if (needed < left) co_return "";
+  co_return fmt::format("it would take about {}, and the window has {} left",
+                        format_duration(needed), format_duration(left));
+}
+
+api::DrainRequest Roller::drain_request() const {
+  api::DrainRequest request = roll_.request().drain();
+  if (request.reason().empty()) request.set_reason("roll " + roll_.id());
+  for (const Rack& rack : roll_.racks()) {
+    if (rack.step() == Rack::DONE && !roll_.request().return_guests() &&
+        cluster_.records.racks().contains(rack.name())) {
+      request.add_prefer(rack.name());
+    }
+  }
+  return request;
+}
+
+Task<> Roller::start_drain(Rack& rack) {
+  api::DrainRequest request = drain_request();
+  request.set_request_id(rack.request_id());
+  *(rack.step() == Rack::DRAINING ? request.add_places() : request.add_return_to()) = rack.name();
+  api::Drain drain;
+  DrainApi drains(coordinator_);
+  if (const auto error = co_await try_await(drains.start_drain(request, actor_), drain)) {
+    if (error->kind() == Error::kUnknown) throw Error(*error);
+    const Duration patience = error->kind() == Error::kConflict ? kPatience : 0s;
+    co_return co_await wait_or_stop(rack, patience, Roll::REFUSED, error->what());
+  }
+  rack.set_drain(drain.id());
+  co_await save("", "");
+}
+
+Task<> Roller::follow_drain(Rack& rack) {
+  if (!rack.drain().empty() && cluster_.ledger.retired.revision(rack.drain()) != 0)
+    co_await enter(rack, rack.step());
+  if (rack.drain().empty()) co_await start_drain(rack);
+  if (rack.drain().empty() || cluster_.records.open_drains().contains(rack.drain())) co_return;
+
+  const api::Drain drain = reconciler_->progress(rack.drain());
+  rack.add_drains(drain.id());
+  rack.set_drain_seconds(rack.drain_seconds() + drain.elapsed_seconds());
+  note_stayed(rack, drain);
+  add_counts(*roll_.mutable_moves(), drain.moves());
+  if (const std::string why = why_it_failed(drain); !why.empty())
+    co_return co_await stop(rack, Roll::GUESTS, fmt::format("drain {} {}", drain.id(), why));
+  const bool is_last = rack.step() == Rack::RETURNING;
+  co_await enter(rack, is_last ? Rack::DONE : Rack::DRAINED, is_last ? "is done" : "");
+}
+
+Task<bool> Roller::is_safe(Rack& rack) {
+  api::WatchDrain request;
+  request.set_id(rack.drain());
+  const api::Drain drain = co_await DrainApi(coordinator_).watch_drain(request);
+  if (drain.safe_to_switch_off()) co_return true;
+  const bool is_empty =
+      why_not_emptied(cluster_.records, reconciler_->record_of(drain.id())).empty();
+  co_await wait_or_stop(rack, is_empty ? kPatience : 0s, Roll::GUESTS,
+                        "it is not safe to switch off, because " + drain.not_safe_because());
+  co_return false;
+}
+
+// The store may be slow to take the step, and until then the rack can be uncordoned. So it is found
+// safe a second time.
+Task<> Roller::allow_command(Rack& rack) {
+  if (rack.step() == Rack::DRAINED) {
+    if (!co_await is_safe(rack)) co_return;
+    note_boots(cluster_, rack);
+    co_await enter(rack, Rack::RUNNING, "is safe to switch off, and its command is to run");
+  }
+  if (co_await is_safe(rack)) roll_.set_run_now(rack.name());
+}
+
+Task<> Roller::await_hosts(Rack& rack) {
+  const api::RollRequest& request = roll_.request();
+  const std::string why = co_await why_hosts_are_not_back(cluster_, rack, request.await_reboot());
+  if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
+  co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);
+}
+
+Task<> Roller::reopen(Rack& rack) {
+  if (roll_.request().return_guests() || !rack.drain().empty())
+    co_return co_await follow_drain(rack);
+  api::Cordon request;
+  request.add_places(rack.name());
+  request.set_cordoned(false);
+  co_await ClusterApi(coordinator_).cordon(request, actor_);
+  co_await enter(rack, Rack::DONE, "is done");
+}
+
+Roll::Rack& Roller::rack_named(const std::string& name) {
+  for (Rack& rack : *roll_.mutable_racks()) {
+    if (rack.name() == name) return rack;
+  }
+  throw Error(Error::kInvalid, "{:.64} is not a rack of roll {}", name, roll_.id());
+}
+
+Task<> Roller::enter(Rack& rack, Rack::Step step, std::string text) {
+  if (rack.step() >= Rack::RUNNING && rack.step() <= Rack::CHECKING) {
+    rack.set_work_seconds(rack.work_seconds() +
+                          std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
+  }
+  set_step(rack, step);
+  return save(rack.name(), std::move(text));
+}
+
+Task<> Roller::wait_or_stop(Rack& rack, Duration patience, Roll::Cause cause, std::string reason) {
+  if ((unix_ms() - rack.since_unix_ms()) * 1ms >= patience)
+    co_return co_await stop(rack, cause, reason);
+  rack.set_waiting_for(reason);
+}
+
+Task<> Roller::stop(Rack& rack, Roll::Cause cause, std::string reason) {
+  rack.set_failure(reason);
+  if (roll_.state() == Roll::RUNNING) {
+    roll_.set_state(Roll::STOPPED);
+    roll_.set_cause(cause);
+    roll_.set_stopped_because(fmt::format("{}: {}", rack.name(), reason));
+  }
+  return save(rack.name(), "stopped: " + reason);
+}
+
+// It takes its turn, so an uncordon either sees the new step or is seen by the next check.
+Task<> Roller::save(std::string subject, std::string text, Names cordons) {
+  roll_.set_changed_unix_ms(unix_ms());
+  Roll record = roll_;
+  for (Rack& rack : *record.mutable_racks()) rack.clear_waiting_for();
+  const auto permit = co_await reconciler_->await_turn();
+  const Records& records = cluster_.records;
+  co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    if (stored_roll(records, roll_.id()).SerializeAsString() != stored_)
+      throw Error(Error::kUnknown, "roll {} has just changed; try again", roll_.id());
+    records.rolls.put(transaction, roll_.id(), records.rolls.revision(roll_.id()), record);
+    for (const std::string& rack : cordons)
+      stage_cordon(records, transaction, rack, /*cordoned=*/true);
+    if (text.empty()) return {};
+    return Event{actor_, "roll", subject, "", text};
+  });
+  stored_ = record.SerializeAsString();
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,152 @@
+"""`gangway roll`, with libvirt's domains, and with the power really cut."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+from domains import NOVA, Fleet
+from gangway_lab.breakpoints import Breakpoints
+from harness import BIN, needs_root, wait_for
+from test_commands import ask
+from test_domain_arrivals import SOURCE, boots, start
+from virt import Copy
+
+pytestmark = needs_root
+
+RACKS = ["r01", "r02", "r03"]
+
+
+def power(lab, verb):
+    options = "--no-confirm" if verb == "strike" else ""
+    return f"{BIN}/gangway-lab {verb} --dir {lab.layout.root} power-loss $GANGWAY_RACK {options}"
+
+
+def note(lab, file):
+    return f"echo $GANGWAY_RACK >> {lab.folder / file}"
+
+
+def noted(lab, file):
+    return (lab.folder / file).read_text().split() if (lab.folder / file).exists() else []
+
+
+def roll(lab, *words, status=0):
+    done = lab.gangway("roll", *words, "--max-pause", "60s", status=status)
+    return done.stdout + done.stderr
+
+
+def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
+    fleet = Fleet(lab, hosts=(2, 2, 2))
+    names = ["one", "two", "three"]
+    for name, rack in zip(names, RACKS):
+        start(lab, fleet, name, autostart=True)
+        lab.gangway("vm", "move", name, "--to", rack, "--max-pause", "60s")
+    cycle = f"{note(lab, 'ran')} && {power(lab, 'strike')} && {power(lab, 'undo')}"
+    words = [*RACKS, "--run", cycle, "--check", note(lab, "checked"), "--reboots"]
+
+    assert "no rack r09" in roll(lab, "r09", *words, status=2)
+    assert "named twice" in roll(lab, "r01", *words, status=2)
+    assert "time of day" in roll(lab, *words, "--until", "25:00", status=2)
+    assert "About 4 moves" in roll(lab, *words, "--dry-run")
+    assert not ask(lab, "rolls", "list")
+
+    report = lab.folder / "roll.json"
+    roll(lab, *words, "--until", "1h30m", "--report", report)
+    assert noted(lab, "ran") == noted(lab, "checked") == RACKS
+    assert json.loads(report.read_text())["moves"]["committed"] == 4
+
+    homes = fleet.running()
+    words = [*RACKS, "--run", "echo not JSON", "--return", "--at-once", "2", "--max-pause", "60s"]
+    assert ask(lab, "roll", *words)["moves"]["committed"] == 6
+    for name in names:
+        assert fleet.wait_until_at_rest(name, Copy("running", True, True)) == homes[name]
+        assert boots(lab, name) == 1
+    assert not any(host["cordoned"] for host in ask(lab, "host", "list"))
+
+
+def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
+    fleet = Fleet(lab, hosts=(2, 2))
+    start(lab, fleet, "web")
+    managed = fleet.start(SOURCE, "managed", more=NOVA)
+    fleet.wait_until_listed({"web": SOURCE, "managed": SOURCE})
+
+    def attempt(run, check="true", *more, status):
+        run = f"{note(lab, 'ran')} && {run}"
+        return roll(lab, "r01", "r02", "--run", run, "--check", check, *more, status=status)
+
+    assert f"managed on {SOURCE}" in attempt("true", status=3)
+    assert noted(lab, "ran") == []
+    managed.destroy()
+    assert "its command has failed with status 7" in attempt("exit 7", status=1)
+    text = attempt(power(lab, "strike"), "true", "--host-timeout", "1s", status=1)
+    assert f"STOPPED at r01: {SOURCE} (like 1 more) does not answer" in text
+    lab.command("undo", "power-loss")
+    assert "its check has failed" in attempt("true", "false", status=1)
+    assert ask(lab, "rack", "list")[0]["cordoned"] and noted(lab, "ran") == ["r01", "r01"]
+    attempt("false", status=1)
+    text = attempt("false", "true", "--ran", "r02", "--reboots", "--host-timeout", "1s", status=1)
+    assert "has not rebooted" in text
+    attempt("false", status=0)
+    assert noted(lab, "ran") == ["r01", "r01", "r02"] and boots(lab, "web") == 1
+    assert [each["state"] for each in ask(lab, "rolls", "list")] == ["DONE"]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("victim", ["client", "coordinator"])
+def test_a_roll_survives_a_kill_in_each_step(lab, victim):
+    fleet, breakpoints = Fleet(lab, hosts=(2, 2)), Breakpoints(lab.layout)
+    start(lab, fleet, "web", autostart=True)
+
+    def held(file):
+        return f"{note(lab, file)}; until [ -e {lab.folder / file}.go ]; do sleep 0.1; done"
+
+    words = ["r01", "--run", f"{power(lab, 'strike')}; {held('ran')}", "--check", held("checked")]
+    words += ["--return", "--reboots"]
+    command = [BIN / "gangway", "--config", lab.layout.client_config, "roll", *words]
+    clients = []
+
+    def start_client(*more):
+        process = subprocess.Popen([*command, "--max-pause", "60s", *more], start_new_session=True)
+        clients.append(process)
+
+    def kill_in(step):
+        wait_for(lambda: ask(lab, "rolls", "list")[0]["racks"][0]["step"] == step)
+        if victim == "coordinator":
+            before = ask(lab, "status")
+            lab.command("strike", "kill", before["coordinator"])
+            lab.command("undo", "kill")
+            return wait_for(lambda: ask(lab, "status")["term"] != before["term"])
+        os.killpg(clients[-1].pid, signal.SIGKILL)
+        clients[-1].wait()
+        if step == "RUNNING":
+            assert "cannot know whether its command for r01" in roll(lab, *words, status=1)
+            assert "may be switching r01 off" in lab.gangway("uncordon", "r01", status=1).stderr
+        start_client(*["--ran", "r01"] * (step == "RUNNING"))
+
+    def kill_in_a_move(step):
+        wait_for(lambda: breakpoints.caught_on("web", "paused"))
+        kill_in(step)
+        breakpoints.release("web", "paused", None)
+
+    try:
+        breakpoints.set("web", "paused", None)
+        start_client()
+        kill_in_a_move("DRAINING")
+        wait_for(lambda: noted(lab, "ran"))
+        kill_in("RUNNING")
+        (lab.folder / "ran.go").touch()
+        kill_in("BOOTING")
+        lab.command("undo", "power-loss")
+        wait_for(lambda: noted(lab, "checked"))
+        kill_in("CHECKING")
+        breakpoints.set("web", "paused", None)
+        (lab.folder / "checked.go").touch()
+        kill_in_a_move("RETURNING")
+        assert clients[-1].wait(300) == 0
+    finally:
+        if clients[-1].poll() is None:
+            os.killpg(clients[-1].pid, signal.SIGKILL)
+    assert noted(lab, "ran") == ["r01"] and boots(lab, "web") == 1
+    assert ask(lab, "rolls", "report")["moves"]["committed"] == 2
+    assert fleet.wait_until_at_rest("web", Copy("running", True, True)) == SOURCE

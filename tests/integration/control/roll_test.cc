@@ -1,0 +1,116 @@
+#include "control/requests/roll_api.h"
+#include "domains_fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using api::Roll;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Plays `gangway roll`, whose commands and checks all succeed.
+class RollTest : public CoordinatorTest {
+ protected:
+  RollApi rolls() { return RollApi(coordinator()); }
+
+  Task<> start_client(std::vector<std::string> racks) {
+    request_.mutable_racks()->Assign(racks.begin(), racks.end());
+    request_.set_runner(random_id());
+    roll_ = co_await rolls().start(request_, "ada");
+    next_.Clear();
+    next_.set_id(roll_.id());
+    next_.set_runner(request_.runner());
+  }
+
+  Task<> advance() {
+    roll_ = co_await rolls().advance(next_, "ada");
+    next_.clear_outcomes();
+    for (const Roll::Rack& rack : roll_.racks()) {
+      if (rack.name() == roll_.run_now()) {
+        EXPECT_EQ(guests_in(rack.name()), 0);
+        commands_.push_back(rack.name());
+        next_.add_running(rack.name());
+      } else if (rack.step() != Roll::Rack::CHECKING) {
+        continue;
+      }
+      api::AdvanceRoll::Outcome& outcome = *next_.add_outcomes();
+      outcome.set_rack(rack.name());
+      outcome.set_step(rack.step());
+    }
+  }
+
+  Task<> advance_to_the_end() {
+    for (; roll_.state() == Roll::RUNNING; co_await sleep(10ms)) co_await advance();
+  }
+
+  const std::vector<std::string> all_ = {"r1", "r2", "r3"};
+  api::RollRequest request_;
+  api::AdvanceRoll next_;
+  Roll roll_;
+  std::vector<std::string> commands_;
+};
+
+TEST_F(RollTest, FortyFullRacksTakeLittleMoreThanOneMoveForEachGuest) {
+  test([&]() -> Task<> {
+    for (const std::string& rack : all_) co_await cordon(rack);
+    std::vector<std::string> racks;
+    for (int i = 0; i < 40; ++i) {
+      racks.push_back(fmt::format("s{:02}", i));
+      co_await racks_->add_rack(racks.back(), 2, 10 * kGuest);
+      co_await racks_->add_guests(racks.back(), 9, kGuest);
+    }
+    co_await eventually([&] { return racks_->cap(racks.back()) > 0; });
+    request_.set_at_once(2);
+    co_await start_client(racks);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE) << roll_.stopped_because();
+    EXPECT_THAT(commands_, testing::UnorderedElementsAreArray(racks));
+    EXPECT_LE(roll_.moves().committed(), 1.1 * 40 * 18);
+    RecordProperty("moves", static_cast<int>(roll_.moves().committed()));
+  });
+}
+
+TEST_F(RollTest, ACommandIsAllowedOnlyWhileItsRackIsSafe) {
+  test([&]() -> Task<> {
+    co_await racks_->add_libvirt("r1-h01");
+    co_await start_client(all_);
+    while (roll_.run_now().empty()) co_await advance();
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    // That reply is lost, and somebody starts a domain before the request is repeated.
+    next_.clear_running();
+    next_.clear_outcomes();
+    racks_->start_domain("r1-h01", "web", 1, kGuest);
+    co_await advance_to_the_end();
+    EXPECT_THAT(commands_, ElementsAre("r1"));
+    EXPECT_THAT(roll_.stopped_because(), HasSubstr("not safe"));
+  });
+}
+
+TEST_F(RollTest, OnlyTheLatestClientAdvancesIt) {
+  test([&]() -> Task<> {
+    co_await start_client(all_);
+    const api::AdvanceRoll earlier = next_;
+    co_await start_client(all_);
+    EXPECT_EQ(co_await failure_of(rolls().advance(earlier, "ada")), Error::kConflict);
+    EXPECT_EQ(co_await failure_of(start_client(std::vector(1, all_[0]))), Error::kConflict);
+  });
+}
+
+TEST_F(RollTest, NoRackIsStartedThatWouldEndTooLate) {
+  test([&]() -> Task<> {
+    request_.mutable_drain()->set_cap_bits_per_second(2'000'000);
+    request_.set_until_seconds(60);
+    co_await start_client(all_);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.cause(), Roll::WINDOW);
+    EXPECT_FALSE(coordinator().records().place("r1").cordoned());
+    request_.clear_drain();
+    request_.set_until_seconds(3600);
+    co_await start_client(all_);
+    co_await advance_to_the_end();
+    EXPECT_EQ(commands_, all_);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

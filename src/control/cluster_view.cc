@@ -26,10 +26,12 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
                                               const proto::GuestDefinition& guest,
                                               Purpose purpose) {
   const auto add = [this, host, purpose, memory = static_cast<int64_t>(guest.memory_bytes()),
-                    group = guest.group(), name = guest.name()](int sign) {
+                    vcpus = int64_t{guest.vcpus()}, group = guest.group(),
+                    name = guest.name()](int sign) {
     Records::Load& load = reserved_[host];
     GANGWAY_CHECK(sign > 0 || (load.guests > 0 && std::cmp_greater_equal(load.memory, memory)));
     load.memory += sign * memory;
+    load.vcpus += sign * vcpus;
     load.guests += sign;
     add_count(load.groups, group, sign);
     if (load.guests == 0) reserved_.erase(host);
@@ -102,7 +104,8 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
 bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return inventory.knows(host) && free_memory(host) >= guest.memory_bytes() &&
          !(is_exclusive(guest.group()) &&
-           (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty()));
+           (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
+         !racks_closed_to(guest).contains(records.rack_of(host));
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {
@@ -152,14 +155,38 @@ Names ClusterView::exclusive_groups(const std::string& host) const {
 
 bool ClusterView::is_exclusive(const std::string& group) const {
   const auto* record = records.groups.find(group);
-  return record != nullptr ? record->separate_hosts() : records.groups.unreadable().contains(group);
+  if (record == nullptr) return records.groups.unreadable().contains(group);
+  return record->separate_hosts() || record->separate_racks();
+}
+
+bool ClusterView::wants_separate_racks(const std::string& group) const {
+  return value_at(records.groups.all(), group).record.separate_racks();
+}
+
+Names ClusterView::racks_closed_to(const proto::GuestDefinition& guest) const {
+  if (!wants_separate_racks(guest.group())) return {};
+  std::map<std::string, int> others;  // by rack
+  for (const auto& [host, count] : records.hosts_of_group(guest.group()))
+    others[records.rack_of(host)] += count;
+  for (const auto& [host, load] : reserved_)
+    others[records.rack_of(host)] += value_at(load.groups, guest.group());
+  std::multiset<std::string> own = hosts_reserved_for(guest.name());
+  if (const proto::GuestRecord* record = records.guest(guest.name())) {
+    own.insert(
+        {record->owner(), record->move().destination(), record->uncommitted().move().source()});
+  }
+  for (const std::string& host : own) --others[records.rack_of(host)];
+  Names closed;
+  for (const auto& [rack, count] : others) {
+    if (count > 0) closed.insert(rack);
+  }
+  return closed;
 }
 
 std::string ClusterView::what_hides_group(const std::string& group) const {
   if (records.groups.unreadable().contains(group)) return records.groups.key(group);
   const auto* record = records.groups.find(group);
-  const bool has_rules =
-      record != nullptr && (record->separate_hosts() || record->max_moving() > 0);
+  const bool has_rules = record != nullptr && (is_exclusive(group) || record->max_moving() > 0);
   return has_rules ? unknown_guest(ledger) : "";
 }
 

@@ -73,6 +73,10 @@ class ClusterView {
   // The groups that want separate hosts and have a guest on this one, or on its way there.
   Names exclusive_groups(const std::string& host) const;
   bool is_exclusive(const std::string& group) const;
+  bool wants_separate_racks(const std::string& group) const;
+  // The racks that this rule keeps the guest out of: others of its group are there, or on their
+  // way.
+  Names racks_closed_to(const proto::GuestDefinition& guest) const;
   bool may_move_more(const std::string& group) const;
   // The key of an unreadable record without which the group's rules cannot be kept, or empty.
   std::string what_hides_group(const std::string& group) const;

@@ -146,7 +146,11 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   const auto occupy = [&](const std::string& host) {
     Load& load = loads_[host];
     load.memory += sign * static_cast<int64_t>(guest.definition().memory_bytes());
-    if (!group.empty()) add_count(load.groups, group, sign);
+    load.vcpus += sign * static_cast<int64_t>(guest.definition().vcpus());
+    if (group.empty()) return;
+    add_count(load.groups, group, sign);
+    add_count(hosts_of_group_[group], host, sign);
+    if (hosts_of_group_[group].empty()) hosts_of_group_.erase(group);
   };
   occupy(guest.owner());
   loads_[guest.owner()].guests += sign;
@@ -250,6 +254,10 @@ void Records::note(const std::function<void(Changes&)>& change) {
 
 const Records::Load& Records::load(std::string_view host) const {
   return value_at(loads_, as_key(host));
+}
+
+const Records::Counts& Records::hosts_of_group(const std::string& group) const {
+  return value_at(hosts_of_group_, group);
 }
 
 const std::string& Records::moving_as(const std::string& uuid) const {

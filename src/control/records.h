@@ -67,8 +67,11 @@ class Records {
     uint32_t guests = 0;
     uint64_t memory = 0;                     // of those, and of the other instances that moves keep
     std::map<std::string, uint32_t> groups;  // likewise
+    uint64_t vcpus = 0;                      // likewise
   };
   const Load& load(std::string_view host) const;
+  using Counts = std::map<std::string, uint32_t>;
+  const Counts& hosts_of_group(const std::string& group) const;  // as in Load::groups
 
   const std::map<std::string, Names, std::less<>>& racks() const { return racks_; }
   const Names& hosts_in(std::string_view rack) const;
@@ -128,6 +131,7 @@ class Records {
   void observe_others();
 
   absl::node_hash_map<std::string, Load> loads_;
+  absl::node_hash_map<std::string, Counts> hosts_of_group_;
   std::map<std::string, Names, std::less<>> racks_;
   absl::node_hash_map<std::string, std::string> rack_of_;
   Names open_drains_;

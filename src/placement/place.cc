@@ -26,7 +26,8 @@ void avoid_failed_hosts(Problem& problem, int number) {
 }
 
 Placement solve(const Problem& problem) {
-  return schedule(problem, spread(problem, search_preferred_first(problem)));
+  const Assignment packed = search_preferred_first(problem);
+  return schedule(problem, leave_headroom(problem, spread(problem, packed)));
 }
 
 }  // namespace

@@ -1,9 +1,10 @@
 // Decides where each leaving guest goes, and in what order. It has no I/O and no clock, so the same
 // problem always gets the same answer. journal/placement.md has the reasoning and the measurements.
 //
-//   place.cc     keeps guests from the hosts that have failed them, and takes the next three steps
+//   place.cc     keeps guests from the hosts that have failed them, and takes the next steps
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack
+//   headroom.cc  relieves hosts that would be nearly full, or short of cores
 //   schedule.cc  orders the moves, and estimates what each will send
 #pragma once
 
@@ -69,6 +70,10 @@ struct Problem {
     std::vector<int> mirrors;  // the hosts whose disks get a copy of all that this one receives
     std::vector<int> groups;   // of its guests, where those must be on separate hosts
     double bytes_per_second = kAmpleSpeed;  // of work; see Content::host_work()
+    uint64_t memory = 0;                    // for guests, in all
+    double cores = 0;                       // 0 if that is not known
+    uint64_t vcpus = 0;                     // of its guests
+    uint64_t max_vcpus = UINT64_MAX;
   };
   struct Mover {
     int source_rack = 0;
@@ -81,6 +86,8 @@ struct Problem {
     double source_bytes_per_second = kAmpleSpeed;
     std::vector<int>
         failed_on;  // hosts, once for each failure; it goes there only as a last resort
+    uint32_t vcpus = 0;
+    bool needs_own_rack = false;  // among the movers of its group
   };
 
   std::vector<Rack> racks;  // sources and destinations
@@ -116,6 +123,7 @@ using Assignment = std::vector<int>;
 Assignment search(const Problem& problem);
 Assignment search_preferred_first(const Problem& problem);
 Assignment spread(const Problem& problem, const Assignment& packed);
+Assignment leave_headroom(const Problem& problem, const Assignment& assignment);
 Placement schedule(const Problem& problem, const Assignment& assignment);
 
 }  // namespace gangway::placement

@@ -6,11 +6,14 @@
 
 namespace gangway::placement {
 
-// Tracks each host's free memory and disk while guests are assigned to it and removed again.
+// Tracks each host's memory, vCPUs and disk while guests are assigned to it and removed again.
 class Room {
  public:
   explicit Room(const Problem& problem)
-      : problem_(problem), hosts_(problem.hosts), by_rack_(problem.racks.size()) {
+      : problem_(problem),
+        hosts_(problem.hosts),
+        by_rack_(problem.racks.size()),
+        rack_groups_(problem.racks.size()) {
     for (size_t host = 0; host < hosts_.size(); ++host) by_rack_[hosts_[host].rack].push_back(host);
   }
 
@@ -20,7 +23,9 @@ class Room {
   bool fits(int mover, int host) const {
     const auto& guest = problem_.movers[mover];
     const auto& room = hosts_[host];
-    if (room.free_memory < guest.memory) return false;
+    if (room.free_memory < guest.memory || room.vcpus + guest.vcpus > room.max_vcpus) return false;
+    if (guest.needs_own_rack && std::ranges::count(rack_groups_[room.rack], guest.group) > 0)
+      return false;
     const double disk = guest.content->disk_bytes();
     return room.free_disk >= disk &&
            std::ranges::all_of(room.mirrors,
@@ -32,6 +37,8 @@ class Room {
   void take(int mover, int host) {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory -= guest.memory;
+    hosts_[host].vcpus += guest.vcpus;
+    if (guest.needs_own_rack) rack_groups_[hosts_[host].rack].push_back(guest.group);
     add_disk(host, -guest.content->disk_bytes());
     if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
   }
@@ -39,6 +46,8 @@ class Room {
   void give_back(int mover, int host) {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory += guest.memory;
+    hosts_[host].vcpus -= guest.vcpus;
+    if (guest.needs_own_rack) std::erase(rack_groups_[hosts_[host].rack], guest.group);
     add_disk(host, guest.content->disk_bytes());
     if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);
   }
@@ -52,6 +61,7 @@ class Room {
   const Problem& problem_;
   std::vector<Problem::Host> hosts_;
   std::vector<std::vector<int>> by_rack_;
+  std::vector<std::vector<int>> rack_groups_;  // of the movers that need racks of their own
 };
 
 }  // namespace gangway::placement

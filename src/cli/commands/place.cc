@@ -12,7 +12,7 @@ struct Options {
   std::string name;
   std::string cap;
   bool stays_off = false;
-  std::optional<bool> separate_hosts;
+  std::optional<bool> separate_hosts, separate_racks;
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
 };
@@ -83,12 +83,13 @@ void list_hosts(Invocation& invocation, const Options&) {
 }
 
 std::string describe(const api::GroupList& list) {
-  Columns columns({"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE"});
+  Columns columns({"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE", "SEPARATE RACKS"});
   for (const proto::GroupRecord& group : list.groups()) {
     columns.add(
         {group.name(), group.separate_hosts() ? "yes" : "no",
          group.max_moving() > 0 ? std::to_string(group.max_moving()) : "any",
-         group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's"});
+         group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's",
+         group.separate_racks() ? "yes" : "no"});
   }
   return columns.text();
 }
@@ -109,6 +110,7 @@ void set_group(Invocation& invocation, const Options& options) {
   check_name("a group", options.name);
   api::UpdateGroup request;
   if (options.separate_hosts) request.set_separate_hosts(*options.separate_hosts);
+  if (options.separate_racks) request.set_separate_racks(*options.separate_racks);
   if (const auto& text = options.max_moving) {
     request.set_max_moving(limit_from(*text, [&] {
       uint32_t count = 0;
@@ -178,6 +180,11 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
       "--separate-hosts,!--no-separate-hosts",
       [options](int64_t count) { options->separate_hosts = count > 0; },
       "Anti-affinity: keep the group's guests on different hosts");
+  // The same holds for separate racks, against one rack's failure. See journal/headroom.md.
+  command->add_flag_function(
+      "--separate-racks,!--no-separate-racks",
+      [options](int64_t count) { options->separate_racks = count > 0; },
+      "Anti-affinity: keep the group's guests in different racks");
   add_value(command, "--max-moving", "COUNT", options->max_moving,
             "Disruption budget: how many of its guests may move at once, or none for no limit");
   add_value(command, "--max-pause", "TIME", options->max_pause,

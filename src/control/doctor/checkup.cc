@@ -1,5 +1,6 @@
 #include "control/doctor/checkup.h"
 
+#include "control/doctor/group_rules.h"
 #include "control/reconciler.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
@@ -33,6 +34,7 @@ class Checkup {
     for (const std::string& place : places) checks.start(make_dry_run(place, limits));
     co_await checks.join();
     check_host_uuids();
+    for (const proto::Finding& finding : find_broken_rules(records_)) add(finding, "");
 
     report_.mutable_places()->Add(places.begin(), places.end());
     for (const auto& [key, named] : findings_) {

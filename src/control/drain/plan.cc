@@ -2,6 +2,7 @@
 
 #include "base/pool.h"
 #include "control/drain/forecast.h"
+#include "control/drain/numbering.h"
 #include "control/drain/routes.h"
 #include "ledger/rules/domains.h"
 
@@ -12,25 +13,6 @@ using placement::kNowhere;
 using placement::Problem;
 
 constexpr double kMinHostSpeed = 10e6;  // bytes a second; a host that says less is not believed
-
-// Gives names consecutive numbers.
-class Numbering {
- public:
-  int add(const std::string& name) {
-    const auto [entry, added] = numbers_.try_emplace(name, names_.size());
-    if (added) names_.push_back(name);
-    return entry->second;
-  }
-  int find(const std::string& name) const {
-    const auto found = numbers_.find(name);
-    return found == numbers_.end() ? kNowhere : found->second;
-  }
-  const std::string& name(int number) const { return names_[number]; }
-
- private:
-  absl::flat_hash_map<std::string, int> numbers_;
-  std::vector<std::string> names_;
-};
 
 // Translates from the cluster to a Problem, and from its Placement back.
 class Planner {
@@ -55,6 +37,10 @@ class Planner {
       plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
       candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
       const auto& mover = problem_.movers[placed.mover];
+      for (const int other : mover.needs_own_rack ? placement.unplaced : std::vector<int>()) {
+        if (problem_.movers[other].group == mover.group)
+          closed_racks_[other].insert(plan.steps.back().move.destination_rack());
+      }
       auto& totals = plan.totals;
       const auto nonzero = std::min<uint64_t>(mover.memory, mover.content->nonzero_bytes);
       totals.set_memory_bytes(totals.memory_bytes() + mover.memory);
@@ -73,6 +59,7 @@ class Planner {
   struct Candidate {
     uint64_t free_memory = 0;
     std::vector<int> groups;
+    std::string rack;
 
     void take(const Problem::Mover& mover) {
       free_memory -= mover.memory;
@@ -146,13 +133,17 @@ class Planner {
       if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
       if (!cluster_.inventory.knows(host)) continue;  // it may be full
       const Candidate& room = candidates_[host];
+      const proto::HostRecord& record = *cluster_.ledger.hosts.find(host);
       hosts_.add(host);
       problem_.hosts.push_back(
           {.rack = rack,
            .free_memory = room.free_memory,
            .free_disk = cluster_.free_disk(host) + value_at(request_.taken, host).disk,
            .groups = room.groups,
-           .bytes_per_second = speed_of(host)});
+           .bytes_per_second = speed_of(host),
+           .memory = record.memory_bytes(),
+           .cores = static_cast<double>(record.cores()),
+           .vcpus = cluster_.records.load(host).vcpus});
     }
     for (int host = first; host < std::ssize(problem_.hosts); ++host) {
       for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
@@ -166,6 +157,7 @@ class Planner {
   Candidate room_on(const std::string& host) {
     Candidate room{cluster_.free_memory(host)};
     const PlanRequest::Taken& own = value_at(request_.taken, host);
+    room.rack = cluster_.records.rack_of(host);
     room.free_memory += own.memory;
     room.free_memory -= std::min(room.free_memory, value_at(request_.others.memory, host));
     for (const auto& group : cluster_.exclusive_groups(host)) {
@@ -234,6 +226,13 @@ class Planner {
     const Fit& fit = fit_of(definition);
     unable_.push_back(&fit.unable);
     mover.avoid.insert(mover.avoid.end(), fit.avoid.begin(), fit.avoid.end());
+    mover.vcpus = definition.vcpus();
+    mover.needs_own_rack = cluster_.wants_separate_racks(definition.group());
+    const Names& closed = closed_racks_.emplace_back(cluster_.racks_closed_to(definition));
+    for (const std::string& rack : closed) {
+      for (const auto& host : cluster_.records.hosts_in(rack))
+        mover.avoid.push_back(hosts_.find(host));
+    }
     std::ranges::sort(mover.avoid);
     if (!drain_.gang().compress()) {
       Content raw = *mover.content;
@@ -276,7 +275,7 @@ class Planner {
     for (const auto& [host, room] : candidates_) {
       if (room.free_memory < mover.memory || std::ranges::binary_search(*unable_[number], host))
         continue;
-      if (has(room.groups, mover.group)) {
+      if (has(room.groups, mover.group) || closed_racks_[number].contains(room.rack)) {
         crowded_by_group = true;
         continue;
       }
@@ -291,8 +290,9 @@ class Planner {
           fmt::format("no permitted rack has {} uncordoned hosts to keep replicas of its image",
                       drain_.gang().copies()));
     } else if (crowded_by_group) {
-      step.move.set_refused(fmt::format("every host with room for it has a guest of its group, {}",
-                                        groups_.name(mover.group)));
+      step.move.set_refused(
+          fmt::format("every host with room for it {}has a guest of its group, {}",
+                      mover.needs_own_rack ? "or its rack " : "", groups_.name(mover.group)));
     } else {
       step.move.set_refused(fmt::format("no permitted host {}has {} of memory left for it",
                                         unable_[number]->empty() ? "" : "that could run it ",
@@ -335,7 +335,8 @@ class Planner {
   std::map<std::pair<std::string, std::optional<NeedAnswers::Key>>, Fit> fits_;
   const Fit fits_anywhere_{};
   std::vector<const std::vector<std::string>*>
-      unable_;  // by mover: the candidates that cannot run it
+      unable_;                       // by mover: the candidates that cannot run it
+  std::vector<Names> closed_racks_;  // by mover: those that others of its group have or get
   uint32_t unsurveyed_ = 0;
 };
 

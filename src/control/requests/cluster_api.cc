@@ -21,6 +21,8 @@ std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
 proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& request) {
   group.set_name(request.name());
   if (request.has_separate_hosts()) group.set_separate_hosts(request.separate_hosts());
+  if (request.has_separate_racks()) group.clear_separate_racks();
+  if (request.separate_racks()) group.set_separate_racks(true);
   if (request.has_max_moving()) group.set_max_moving(request.max_moving());
   if (request.has_max_pause_us()) group.clear_max_pause_us();
   if (request.max_pause_us() > 0) group.set_max_pause_us(request.max_pause_us());
@@ -29,11 +31,14 @@ proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& req
 
 std::string describe(const proto::GroupRecord& group) {
   const uint32_t most = group.max_moving();
-  return fmt::format(
-      "on {} hosts, {} moving at once{}", group.separate_hosts() ? "separate" : "any",
-      most > 0 ? fmt::format("at most {}", most) : "any number",
-      group.has_max_pause_us() ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
-                               : "");
+  return fmt::format("{}, {} moving at once{}",
+                     group.separate_racks()   ? "in separate racks"
+                     : group.separate_hosts() ? "on separate hosts"
+                                              : "on any hosts",
+                     most > 0 ? fmt::format("at most {}", most) : "any number",
+                     group.has_max_pause_us()
+                         ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
+                         : "");
 }
 
 void add_rack(const ClusterView& cluster, const std::string& name, api::Status& status) {
@@ -229,6 +234,7 @@ Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
   api::UpdateGroup request;
   request.set_name(group.name());
   request.set_separate_hosts(group.separate_hosts());
+  request.set_separate_racks(group.separate_racks());
   request.set_max_moving(group.max_moving());
   request.set_max_pause_us(group.max_pause_us());
   co_await update_group(std::move(request), std::move(actor));

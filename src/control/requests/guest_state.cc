@@ -131,6 +131,7 @@ api::Vm describe_guest(const ClusterView& cluster, const GuestRecord& guest) {
   if (!definition.has_libvirt()) vm.set_epoch(guest.epoch());
   vm.set_destination(guest.move().destination());
   vm.set_memory_bytes(definition.memory_bytes());
+  vm.set_vcpus(definition.vcpus());
   vm.set_tenant(definition.tenant());
   vm.set_group(definition.group());
   vm.set_kind(definition.has_libvirt() ? "libvirt" : "emulated");

@@ -87,6 +87,8 @@ void read_labels(pugi::xml_node labels, proto::GuestDefinition& definition) {
 proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::GuestDefinition definition;
   definition.set_memory_bytes(domain.child("memory").text().as_ullong() * kKiB);  // always in KiB
+  const pugi::xml_node vcpus = domain.child("vcpu");
+  definition.set_vcpus(vcpus.attribute("current").as_uint(vcpus.text().as_uint()));
   proto::LibvirtDomain& libvirt = *definition.mutable_libvirt();
   libvirt.set_uuid(domain.child_value("uuid"));
   libvirt.set_name(domain.child_value("name"));

@@ -330,5 +330,33 @@ TEST_F(PlacementTest, EstimatesFollowTheScopeOfDeduplication) {
   }
 }
 
+TEST_F(PlacementTest, FillsNoHostWhileAnotherStandsEmpty) {
+  add_movers(add_rack(), 8, kWeb);
+  const int sharing = add_rack(2, 4 * kGuest);
+  add_residents(sharing, 4, kWeb);
+  add_rack(2, 4 * kGuest);
+  const auto in_sharing_rack = [&] {
+    return std::ranges::count_if(solve().moves,
+                                 [&](auto& move) { return rack_of(move) == sharing; });
+  };
+  EXPECT_EQ(in_sharing_rack(), 8);  // as long as the hosts' sizes are not known
+  for (Problem::Host& host : problem_.hosts) host.memory = 4 * kGuest;
+  EXPECT_LE(in_sharing_rack(), 6);
+  EXPECT_TRUE(solve().unplaced.empty());
+  problem_.racks[sharing].is_preferred = true;
+  EXPECT_EQ(in_sharing_rack(), 8);
+}
+
+TEST_F(PlacementTest, SparesAHostThatIsShortOfCoresUnlessNoOtherHasRoom) {
+  add_movers(add_rack(), 4, kLoner);
+  add_rack(2, 16 * kGuest);
+  for (Problem::Mover& mover : problem_.movers) mover.vcpus = 4;
+  for (Problem::Host& host : problem_.hosts) host.cores = 16;
+  problem_.hosts[0].vcpus = 32;
+  for (const auto& move : solve().moves) EXPECT_EQ(move.host, 1);
+  problem_.hosts[1].free_memory = kGuest;
+  EXPECT_TRUE(solve().unplaced.empty());
+}
+
 }  // namespace
 }  // namespace gangway::placement

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/units.h"
 #include "cli/text.h"
@@ -58,10 +59,18 @@ std::string slow_hosts(const api::Drain& drain, bool with_recovered) {
   return first_few(hosts, kMaxSlowHostsShown);
 }
 
-std::string outlook(const api::Drain& drain) {
+std::string time_left(const api::Drain& drain) {
   if (!drain.waiting_for().empty()) return "waiting for " + drain.waiting_for();
   if (drain.state() != DrainRecord::RUNNING) return state_of(drain);
   return drain.seconds_left() > 0 ? "about " + seconds(drain.seconds_left()) + " left" : "running";
+}
+
+std::string deadline_of(const api::Drain& drain) {
+  return local_time(drain.started_unix_ms() + std::llround(1e3 * drain.deadline_seconds()));
+}
+
+std::string outlook(const api::Drain& drain) {
+  return (drain.misses_deadline() ? "WILL MISS ITS DEADLINE; " : "") + time_left(drain);
 }
 
 std::string pauses(const api::Pauses& pause) {
@@ -153,6 +162,12 @@ std::string verdict(const api::Drain& drain) {
   }
   if (drain.safe_to_switch_off())
     return text + fmt::format("Safe to switch off: {}.\n", places(drain));
+  if (drain.safe_unix_ms() != 0) {
+    return text + fmt::format(
+                      "At {1} it was safe to cut the power of {0}. It no longer is.\n"
+                      "NOT safe to switch off: {0}, because {2}.\n",
+                      places(drain), local_time(drain.safe_unix_ms()), drain.not_safe_because());
+  }
   return text + fmt::format("NOT safe to switch off: {}, because {}. {}.\n", places(drain),
                             drain.not_safe_because(),
                             drain.result() == DrainRecord::CANCELLED
@@ -282,6 +297,15 @@ std::string describe_outcome(const api::Drain& drain) {
   std::string text =
       fmt::format("\nMoved {} of {} in {}.\n", moves.committed(), counted(moves.guests(), "guest"),
                   seconds(drain.elapsed_seconds()));
+  if (drain.deadline_seconds() > 0 && drain.state() == DrainRecord::FINISHED) {
+    const double spare = std::abs(drain.deadline_seconds() - drain.elapsed_seconds());
+    text += drain.misses_deadline() ? fmt::format("It MISSED its deadline, {}, by {}.\n",
+                                                  deadline_of(drain), seconds(spare))
+                                    : fmt::format("It ended {} before its deadline, {}.\n",
+                                                  seconds(spare), deadline_of(drain));
+  } else if (drain.misses_deadline()) {
+    text += fmt::format("It WILL MISS its deadline, {}.\n", deadline_of(drain));
+  }
   if (moves.committed() > 0) text += describe_savings(drain.savings());
   if (moves.committed() > 0 || drain.pause().max_ms() > 0)
     text += fmt::format("Pauses: {}.\n", pauses(drain.pause()));
@@ -353,36 +377,6 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("The drain gave up waiting for {}.\n", drain.stalled_on());
   }
   return text + verdict(drain);
-}
-
-std::string describe_report(const api::Report& report) {
-  Columns moves(
-      {"GUEST", "FROM", "TO", "OUTCOME", "TOOK", "SENT", "PAUSE", "STORE", "MOVE", "NOTE"});
-  for (const proto::MoveRecord& move : report.moves()) {
-    const proto::MoveStats& stats = move.stats();
-    std::string note = move.reason();
-    if (stats.throttled() > 0) {
-      note += fmt::format("{}throttled by up to {}: {}", note.empty() ? "" : "; ",
-                          percent(stats.throttled(), 1), stats.throttle_reason());
-    }
-    moves.add({move.guest(), move.source(), move.destination(),
-               absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
-               format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),
-               format_bytes(stats.pages().wire_bytes()),
-               move.known_pause_us() > 0 ? format_duration(move.known_pause_us() * 1us) : "-",
-               stats.pause().store_us() > 0 ? format_duration(stats.pause().store_us() * 1us) : "-",
-               fmt::format("{:016x}", move.id()), note});
-  }
-  Columns restarts;
-  for (const proto::EventRecord& event : report.restarts()) {
-    restarts.add({local_time(event.unix_ms()), event.subject(), event.kind(), event.text()});
-  }
-  return fmt::format(
-      "{}Started by {} at {}.\n{}\n{}{}{}{}", headline(report.drain()), report.drain().started_by(),
-      local_time(report.drain().started_unix_ms()),
-      report.drain().reason().empty() ? "" : "Reason: " + report.drain().reason() + "\n",
-      moves.text(), report.restarts().empty() ? "" : "\n", restarts.text(),
-      describe_outcome(report.drain()));
 }
 
 std::string describe_drains(const api::DrainList& list) {

@@ -377,6 +377,7 @@ void SourceMove::close_stats() {
   if (pages_) {
     *stats_.mutable_pages() = pages_->counts();
     stats_.set_saw_failure(pages_->saw_failure());
+    stats_.set_uplink_wait_us(to_microseconds(pacer_->waited()));
   }
   if (was_redirected_) {
     spdlog::info("redirected to {}: {}", redirect_->order.destination(), label_);

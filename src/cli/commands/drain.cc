@@ -14,7 +14,7 @@ struct Options : DrainOptions {
   std::vector<std::string> places;
   std::vector<std::string> to;
   std::string id;
-  std::vector<std::string> words;  // of set-cap and set-cpu: [DRAIN] VALUE
+  std::vector<std::string> words;  // of set-cap and its like: [DRAIN] VALUE
 };
 
 void start(Invocation& invocation, const Options& options) {
@@ -59,6 +59,8 @@ auto update_drain(api::UpdateDrain::Action action) {
     request.set_action(action);
     if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
     if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
+    if (options.max_pause)
+      request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
     auto drain =
         client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
     if (action == api::UpdateDrain::CANCEL) {
@@ -67,8 +69,9 @@ auto update_drain(api::UpdateDrain::Action action) {
     }
     invocation.show(
         to_json(drain),
-        fmt::format("Drain {} is {}, with a cap of {} and {}.", drain.id(), state_of(drain),
-                    format_bit_rate(drain.cap_bits_per_second()), cpu_limit_of(drain)));
+        fmt::format("Drain {} is {}, with a cap of {} and {}. Pauses may last {}.", drain.id(),
+                    state_of(drain), format_bit_rate(drain.cap_bits_per_second()),
+                    cpu_limit_of(drain), format_duration(drain.max_pause_us() * 1us)));
   };
 }
 
@@ -76,6 +79,12 @@ void set_cap(Invocation& invocation, Options options) {
   options.cap = options.words.back();
   if (options.words.size() > 1) options.id = options.words.front();
   update_drain(api::UpdateDrain::SET_CAP)(invocation, options);
+}
+
+void set_max_pause(Invocation& invocation, Options options) {
+  options.max_pause = options.words.back();
+  if (options.words.size() > 1) options.id = options.words.front();
+  update_drain(api::UpdateDrain::SET_MAX_PAUSE)(invocation, options);
 }
 
 void set_cpu(Invocation& invocation, Options options) {
@@ -157,6 +166,11 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
                 update_drain(api::UpdateDrain::CANCEL));
   add(drains, "set-cap", "Change a drain's cap", set_cap)
       ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
+      ->expected(1, 2)
+      ->required();
+  add(drains, "set-max-pause", "Allow longer pauses, from each guest's next attempt on",
+      set_max_pause)
+      ->add_option("TIME", options->words, "Such as 2s; after DRAIN, if several are open")
       ->expected(1, 2)
       ->required();
   add(drains, "set-cpu", "Change how many cores of each host a drain may use", set_cpu)

@@ -21,7 +21,12 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
 
 DrainState::Followed DrainState::follow(const Changes& changes) {
   GANGWAY_CHECK(cluster.records.open_drains().contains(id()));
+  const uint64_t max_pause_us = record.gang().max_pause_us();
   record = *cluster.ledger.drains.find(id());
+  if (record.gang().max_pause_us() > max_pause_us) {
+    stall.restart(now());
+    for (auto& [name, entry] : guests) entry.retry.reset_overruns();
+  }
   for (const auto& guest : changes.guests) note_guest(guest);
   // A host may come into the drain with its guests, as when its unreadable record is repaired.
   for (const auto& host : changes.hosts) {

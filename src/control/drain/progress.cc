@@ -173,6 +173,7 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
     entry.set_recovered(!host.forecast);
   }
   progress.set_seconds_left(state.forecast.seconds_left());
+  judge_deadline(progress);
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
     progress.set_waiting_for(state.record.stalled_on());

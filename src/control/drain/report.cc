@@ -168,6 +168,7 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_verify_full(drain.gang().verify_full());
   progress.set_started_by(drain.started_by());
   progress.set_reason(drain.reason());
+  progress.set_deadline_seconds(drain.deadline_seconds());
   progress.set_stalled_on(drain.stalled_on());
   progress.set_started_unix_ms(drain.started_unix_ms());
   progress.set_elapsed_seconds(std::max<int64_t>(0, unix_ms() - drain.started_unix_ms()) / 1e3);
@@ -180,6 +181,12 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   return progress;
 }
 
+void judge_deadline(api::Drain& progress) {
+  progress.set_misses_deadline(progress.deadline_seconds() > 0 &&
+                               progress.elapsed_seconds() + progress.seconds_left() >
+                                   progress.deadline_seconds());
+}
+
 api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain,
                           const SafetyEvidence& evidence) {
   api::Drain progress;
@@ -187,6 +194,7 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
   add_pauses(cluster.records, progress);
+  judge_deadline(progress);
   const auto inactive = inactive_domains(
       cluster, drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
   progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());

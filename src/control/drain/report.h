@@ -12,6 +12,8 @@ void add_counts(google::protobuf::Message& sum, const google::protobuf::Message&
 // moves.
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
+void judge_deadline(api::Drain& progress);  // by its times
+
 // The progress that was stored when it finished, with the pauses that have been told since, and
 // whether its places are still safe.
 api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain,

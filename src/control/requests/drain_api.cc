@@ -63,6 +63,20 @@ std::string describe_start(const proto::DrainRecord& drain) {
                      drain.reason().empty() ? "" : ": ", drain.reason());
 }
 
+// Moves that have been ordered keep their limit, so a lower one could not be promised.
+std::string raise_max_pause(proto::Gang& gang, uint64_t microseconds) {
+  check_max_pause(microseconds);
+  if (microseconds == gang.max_pause_us()) return "";
+  if (microseconds < gang.max_pause_us()) {
+    throw Error(
+        Error::kConflict,
+        "drain {} allows pauses of {}, and that can only be raised; cancel it, and drain again",
+        gang.id(), format_duration(gang.max_pause_us() * 1us));
+  }
+  gang.set_max_pause_us(microseconds);
+  return "pauses allowed up to " + format_duration(microseconds * 1us);
+}
+
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
 std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
@@ -95,9 +109,11 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
       if (drain.gang().cpu_cores() == request.cpu_cores()) return "";
       drain.mutable_gang()->set_cpu_cores(request.cpu_cores());
       return fmt::format("CPU set to {} cores of each host", request.cpu_cores());
+    case api::UpdateDrain::SET_MAX_PAUSE:
+      return raise_max_pause(*drain.mutable_gang(), request.max_pause_us());
     default:
       throw Error(Error::kInvalid,
-                  "a drain can be paused, resumed, cancelled or given a new cap or CPU limit");
+                  "a drain can be paused, resumed, cancelled or given a new limit");
   }
 }
 
@@ -181,6 +197,9 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   }
   drain.set_started_by(actor);
   drain.set_started_unix_ms(unix_ms());
+  if (request.deadline_seconds() > 0)  // the plan has taken some of it
+    drain.set_deadline_seconds(
+        std::max(1e-3, request.deadline_seconds() - to_seconds(now() - asked)));
   drain.set_coordinator_term(term.number());
 
   const auto permit = co_await reconciler->await_turn();

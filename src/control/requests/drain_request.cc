@@ -104,6 +104,7 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   if (std::isinf(request.deadline_seconds()))
     throw Error(Error::kInvalid, "a deadline must be finite; leave it out to have none");
   proto::DrainRecord drain;
+  drain.set_deadline_seconds(request.deadline_seconds());
   drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());
   for (const auto& place : places) check_place(records, place);

@@ -35,6 +35,8 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_memory_bytes(settings.memory_bytes);
   host.set_boot_id(settings.boot_id);
   host.set_machine(settings.machine);
+  host.set_version(GANGWAY_VERSION);
+  host.set_protocol(net::kProtocolVersion);
   host.set_cores(settings.cores);
   host.set_processors(settings.processors);
   host.set_answer_key(settings.answer_key);

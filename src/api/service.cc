@@ -10,6 +10,7 @@
 #include "control/doctor/trial.h"
 #include "control/reconciler.h"
 #include "control/requests/saved_domains.h"
+#include "control/requests/vm_queries.h"
 
 namespace gangway::api {
 namespace {
@@ -187,14 +188,15 @@ void Service::add_place_routes() {
 }
 
 void Service::add_guest_routes() {
-  // Lists the guests.
-  routes_.add<Empty, AllVms>("GET /v1/vms", [this](auto, auto&) -> Task<AllVms> {
+  // Lists the guests that match the filters.
+  routes_.add<ListVms, AllVms>("GET /v1/vms", [this](auto in, auto&) -> Task<AllVms> {
     const auto reconciler = co_await coordinator_.informed_reconciler();
-    AllVms all;
-    all.mutable_vms()->Swap(guests_.list_vms().mutable_vms());
-    for (const std::string& host : reconciler->cluster.inventory.silent_hosts())
-      all.add_silent_hosts(host);
-    co_return all;
+    co_return control::list_matching(reconciler->cluster, in);
+  });
+  // Describes one guest, with its latest moves.
+  routes_.add<Named, VmDetails>("GET /v1/vms/{name}", [this](auto in, auto&) -> Task<VmDetails> {
+    const auto reconciler = co_await coordinator_.informed_reconciler();
+    co_return control::details_of(reconciler->cluster, in.name());
   });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", pass_to(guests_, &GuestApi::create_vms));

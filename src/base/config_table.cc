@@ -56,6 +56,8 @@ void ConfigTable::allow_only(std::initializer_list<std::string_view> keys) const
 
 bool ConfigTable::has(std::string_view key) const { return place_->table->contains(key); }
 
+bool ConfigTable::is_text(std::string_view key) const { return (*place_->table)[key].is_string(); }
+
 std::vector<std::string> ConfigTable::keys() const {
   std::vector<std::string> keys;
   for (const auto& [key, value] : *place_->table) keys.emplace_back(key.str());

@@ -20,6 +20,7 @@ class ConfigTable {
   // Throws if the table has any other key. Called first, so that a typo is reported as one.
   void allow_only(std::initializer_list<std::string_view> keys) const;
   bool has(std::string_view key) const;
+  bool is_text(std::string_view key) const;
   std::vector<std::string> keys() const;
 
   // Each of these requires the key.

@@ -1,7 +1,11 @@
 #include "daemon/config.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <ifaddrs.h>
 #include <unistd.h>
+
+#include <boost/asio/ip/network_v4.hpp>
 
 #include "base/names.h"
 #include "net/config.h"
@@ -64,13 +68,57 @@ agent::HookSettings read_hooks(const ConfigTable& table) {
   return hooks;
 }
 
+uint64_t machine_memory() { return sysconf(_SC_PHYS_PAGES) * kPageSize; }
+
+uint64_t read_memory(const ConfigTable& root) {
+  if (!root.is_text("memory") || !root.text("memory").ends_with('%'))
+    return root.size("memory", kPageSize);
+  const std::string text = root.text("memory");
+  double percent = 0;
+  if (!absl::SimpleAtod(text.substr(0, text.size() - 1), &percent) ||
+      !(percent >= 1 && percent <= 100))
+    root.reject("memory", "a share must be from 1% to 100%");
+  return machine_memory() * percent / 100;
+}
+
+std::set<std::string> own_addresses_in(const asio::ip::network_v4& subnet) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) throw system_error("listing this host's addresses");
+  std::set<std::string> found;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const asio::ip::address_v4 own(
+        ntohl(reinterpret_cast<sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr));
+    if (asio::ip::network_v4(own, subnet.prefix_length()).network() == subnet.network())
+      found.insert(own.to_string());
+  }
+  freeifaddrs(first);
+  return found;
+}
+
+// "10.0.0.0/8:7420" stands for that port at this host's only address in that subnet.
+std::string read_own_address(const ConfigTable& root) {
+  std::string given = net::read_address(root, "address");
+  if (given.find('/') == std::string::npos) return given;
+  const size_t colon = given.rfind(':');
+  boost::system::error_code malformed;
+  const auto subnet = asio::ip::make_network_v4(given.substr(0, colon), malformed);
+  if (malformed) root.reject("address", "is not a subnet and a port, such as 10.0.0.0/8:7420");
+  const std::set<std::string> own = own_addresses_in(subnet);
+  if (own.size() != 1) {
+    root.reject("address",
+                fmt::format("this host must have one address in that subnet, and has {}",
+                            own.empty() ? "none" : fmt::to_string(fmt::join(own, " and "))));
+  }
+  return *own.begin() + given.substr(colon);
+}
+
 GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
                    "hooks", "log"});
-  GuestHostConfig host{.rack = root.name("rack"),
-                       .control_hosts = net::read_addresses(root, "control_hosts"),
-                       .memory_bytes = root.size("memory", kPageSize),
+  GuestHostConfig host{.control_hosts = net::read_addresses(root, "control_hosts"),
+                       .memory_bytes = read_memory(root),
                        .run_dir = root.path("run_dir")};
   // An address serves this host's own /metrics and /healthz; neither gain nor cost was measured. It
   // is off because it opens one more port, and no drain needs it. Set it if you monitor each host.
@@ -83,7 +131,6 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
     host.hooks = read_hooks(root.table("hooks"));
     if (host.guests.libvirt_uri.empty()) root.reject("hooks", "need guests.libvirt_uri");
   }
-  host.guests.host = root.name("name");
   if (root.has("log")) {
     const ConfigTable log = root.table("log");
     log.allow_only({"level", "format", "arrivals"});
@@ -158,22 +205,27 @@ std::string read_boot_id(const ConfigTable& root) {
 uint64_t usual_daemon_memory(const Config& config) {
   const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
   if (guest_host != nullptr) return kGiB + guest_host->memory_bytes / 16;
-  return std::max<uint64_t>(kGiB, sysconf(_SC_PHYS_PAGES) * kPageSize / 2);
+  return std::max<uint64_t>(kGiB, machine_memory() / 2);
 }
 
-void check_certificate(const ConfigTable& root, const Config& config) {
+// A host for guests takes its name and its rack from its certificate.
+void read_certificate(const ConfigTable& root, Config& config) {
   const net::Identity holder =
       root.check_value("tls", [&] { return net::Credentials(config.tls).identity(); });
-  const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
+  auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
   const Role role = guest_host != nullptr ? Role::kHost : Role::kControl;
   if (holder.role != role) {
     root.table("tls").reject("certificate", fmt::format("has the role {}, and this host needs {}",
                                                         name_of(holder.role), name_of(role)));
   }
-  if (holder.name != config.name) root.reject("name", "the certificate says " + holder.name);
-  if (guest_host != nullptr && holder.rack != guest_host->rack) {
+  if (root.has("name") && root.name("name") != holder.name)
+    root.reject("name", "the certificate says " + holder.name);
+  config.name = holder.name;
+  if (guest_host == nullptr) return;
+  if (root.has("rack") && root.name("rack") != holder.rack)
     root.reject("rack", "the certificate says " + holder.rack);
-  }
+  guest_host->rack = holder.rack;
+  guest_host->guests.host = holder.name;
 }
 
 }  // namespace
@@ -186,8 +238,7 @@ Config read_config(const Path& file) {
   } else {
     config.role = read_guest_host(root);
   }
-  config.name = root.name("name");
-  config.address = net::read_address(root, "address");
+  config.address = read_own_address(root);
   if (config.address.starts_with("0.0.0.0:")) {
     root.reject("address", "must be one that other hosts can reach");
   }
@@ -200,7 +251,7 @@ Config read_config(const Path& file) {
                                                    : usual_daemon_memory(config);
   if (root.has("log")) config.log = read_log(root.table("log"));
   config.tls = net::read_tls_files(root.table("tls"));
-  check_certificate(root, config);
+  read_certificate(root, config);
   return config;
 }
 

@@ -66,7 +66,8 @@ void list_racks(Invocation& invocation, const Options&) {
 
 void list_hosts(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status?confirmed=true");
-  Columns columns({"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS"});
+  Columns columns(
+      {"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS", "VERSION"});
   for (const api::HostStatus& host : status.hosts()) {
     columns.add(
         {host.name(), host.rack(),
@@ -77,7 +78,9 @@ void list_hosts(Invocation& invocation, const Options&) {
          host.disk_failed() ? "FAILED"
          : host.live()      ? format_bytes(host.disk_free_bytes())
                             : "-",
-         host.address()});
+         host.address(),
+         (host.version().empty() ? "earlier" : host.version()) +
+             (host.version_mismatch() ? " (MISMATCH)" : "")});
   }
   invocation.show(to_json(status)["hosts"], columns.text());
 }

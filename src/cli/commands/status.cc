@@ -74,6 +74,7 @@ void status(Invocation& invocation, const Options&) {
   const auto cordoned_hosts = names_where(status.hosts(), [&](const api::HostStatus& host) {
     return host.cordoned() && std::ranges::count(cordoned_racks, host.rack()) == 0;
   });
+  const auto mismatched = names_where(status.hosts(), &api::HostStatus::version_mismatch);
   const auto learners = names_where(status.store(), &api::StoreMember::learner);
   const api::ImageHealth& images = status.images();
 
@@ -115,7 +116,8 @@ void status(Invocation& invocation, const Options&) {
   columns.add({"Racks", census(status.racks(), "live", "silent", &api::RackStatus::reachable) +
                             aside("cordoned", cordoned_racks)});
   columns.add({"Hosts", census(status.hosts(), "live", "silent", &api::HostStatus::live) +
-                            aside("cordoned", cordoned_hosts)});
+                            aside("cordoned", cordoned_hosts) +
+                            aside("version mismatch", mismatched)});
   columns.add({"Guests", describe_guests(status)});
   for (const api::HostStatus& host : status.hosts()) {
     if (host.unmanaged_guests().empty()) continue;

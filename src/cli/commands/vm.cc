@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/text.h"
 #include "cli/vm_file.h"
+#include "cli/vm_text.h"
 
 namespace gangway::cli {
 namespace {
@@ -22,6 +23,7 @@ struct Options {
   std::optional<std::string> tenant, group;
   std::optional<bool> isolated;
   bool all = false;
+  std::map<std::string, std::string> filters;  // as in api::ListVms
 };
 
 // Repeats a request until none of its guests is still starting or being deleted.
@@ -39,19 +41,6 @@ api::VmList wait_for_guests(Client& client, const std::string& route,
     if (round == kMaxRounds) throw Error(Error::kFailed, "{}; see `gangway status`", last_error);
     client.on_delay(last_error);
   }
-}
-
-// Why a guest does not run matters more than its move.
-std::string note_on(const api::Vm& vm) {
-  const bool is_urgent = vm.state() != "running" || vm.kind() == "libvirt";
-  if (is_urgent && !vm.last_error().empty()) return vm.last_error();
-  if (!vm.note().empty()) return vm.note();
-  if (!vm.destination().empty()) return "moving to " + vm.destination();
-  if (vm.uncommitted_source().empty()) {
-    return vm.last_error().empty() && !vm.unmovable().empty() ? "cannot move: " + vm.unmovable()
-                                                              : vm.last_error();
-  }
-  return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
 }
 
 void show_started(Invocation& invocation, const api::VmList& list, std::string words = "") {
@@ -97,15 +86,21 @@ void create(Invocation& invocation, const Options& options) {
   show_started(invocation, created, elsewhere);
 }
 
-void list(Invocation& invocation, const Options&) {
-  const auto list = invocation.client().call<api::AllVms>("GET /v1/vms");
-  Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
-  for (const api::Vm& vm : list.vms()) {
-    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
-                 format_bytes(vm.memory_bytes()),
-                 vm.image_hosts().empty() ? "-" : joined(vm.image_hosts(), ","), note_on(vm)});
+void show(Invocation& invocation, const Options& options) {
+  check_name("a guest", options.name);
+  const auto details = invocation.client().call<api::VmDetails>("GET /v1/vms/" + options.name);
+  invocation.show(to_json(details), describe_vm(details));
+}
+
+void list(Invocation& invocation, const Options& options) {
+  std::string query;
+  for (const auto& [filter, value] : options.filters) {
+    if (value.empty()) continue;
+    check_name("a rack, host, state, tenant or group", value);
+    query += fmt::format("{}{}={}", query.empty() ? '?' : '&', filter, value);
   }
-  invocation.show(to_json(list)["vms"], columns.text());
+  const auto list = invocation.client().call<api::AllVms>("GET /v1/vms" + query);
+  invocation.show(invocation.json ? to_json(list)["vms"] : Json(), describe_vms(list));
   if (list.silent_hosts().empty()) return;
   fmt::print(stderr, "Silent hosts, whose guests may be missing here or out of date: {}.\n",
              joined(list.silent_hosts()));
@@ -226,13 +221,21 @@ void prune(Invocation& invocation, const Options& options) {
 void add_vm_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  CLI::App& vm = add_family(app, "vm", "Create, list and delete guests");
+  CLI::App& vm = add_family(app, "vm", "List, move and label guests");
   CLI::App* command = add(vm, "create", "Start the guests that a file defines", create);
   command->add_option("FILE", options->file, "TOML, with a [[vm]] table for each")->required();
   command->footer(
       "It returns once they all run. A guest that exists with the same definition is left as it\n"
       "is, so the command is safe to repeat.");
-  add(vm, "list", "List the guests", list);
+  command = add(vm, "list", "List the guests", list);
+  add_value(command, "--on,--rack,--host", "PLACE", options->filters["on"],
+            "Only those in this rack, or on this host");
+  add_value(command, "--state", "STATE", options->filters["state"], "Such as running or paused");
+  add_value(command, "--tenant", "NAME", options->filters["tenant"], "Only this tenant's");
+  add_value(command, "--group", "NAME", options->filters["group"], "Only this group's");
+  add(vm, "show", "Show one guest, and its latest moves", show)
+      ->add_option("NAME", options->name, "The guest")
+      ->required();
   add(vm, "delete", "Stop emulated guests, and delete them and their images", remove_guests)
       ->add_option("NAME", options->names, "The guests")
       ->required();

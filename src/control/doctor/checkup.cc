@@ -27,6 +27,7 @@ class Checkup {
       : coordinator_(coordinator), cluster_(cluster) {}
 
   Task<api::Checkup> run(Names places, api::DrainRequest limits) {
+    places_ = places;
     check_control_hosts(co_await ClusterApi(coordinator_).status());
     TaskGroup checks;
     for (const auto& [rack, hosts] : records_.racks()) checks.start(examine_rack(rack));
@@ -160,7 +161,12 @@ class Checkup {
   }
 
   proto::Finding silence_of(const std::string& host) const {
-    if (records_.may_be_switched_off(host)) {
+    if (value_at(cluster_.ledger.hosts.all(), host).record.protocol() != net::kProtocolVersion) {
+      return problem("host", "it does not answer, and its version does not match the coordinator's",
+                     "Upgrade gangwayd there, and restart it.");
+    }
+    const bool is_asked_about = places_.contains(host) || places_.contains(records_.rack_of(host));
+    if (records_.may_be_switched_off(host) && !is_asked_about) {
       return warning("host", "it does not answer, but it is cordoned and has no guest",
                      "Switch it on and uncordon it when its maintenance is over.");
     }
@@ -202,6 +208,7 @@ class Checkup {
   Coordinator& coordinator_;
   ClusterView& cluster_;
   const Records& records_ = cluster_.records;
+  Names places_;
   Semaphore dry_runs_{kDryRunsAtOnce};
   std::map<std::tuple<bool, std::string, std::string>, Merged> findings_;
   std::map<std::string, Names> hosts_by_uuid_;

@@ -12,6 +12,7 @@ namespace gangway::control {
 namespace {
 
 constexpr uint32_t kDefaultEvents = 100;
+constexpr size_t kMaxVersionBytes = 32;
 constexpr Duration kEventsSettle = 5s;
 constexpr Duration kRecoveryWait = 5s;
 constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
@@ -63,6 +64,8 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);
+    host.set_version(excerpt(record.version(), kMaxVersionBytes));
+    host.set_version_mismatch(!host.live() && record.protocol() != net::kProtocolVersion);
     host.set_disk_failed(record.disk_failed());
     *host.mutable_unmanaged_guests() = record.unmanaged_guests();
     rack.set_hosts(rack.hosts() + 1);

@@ -53,6 +53,21 @@ TEST_F(ConfigTest, ReadsBothKindsOfHost) {
   EXPECT_EQ(std::get<ControlHostConfig>(read(kControl).role).coordinator.default_cap, 25e9);
 }
 
+TEST_F(ConfigTest, OneFileServesAllHosts) {
+  const Config host = read(absl::StrReplaceAll(
+      kHost, {{"name =", "#"}, {"rack =", "#"}, {"10.1.0.1", "127.0.0.0/30"}, {"1GiB", "50 %"}}));
+  expect_refused(kHost, "10.1.0.1", "198.51.100.0/24",
+                 "d.toml:3: address: this host must have one");
+  expect_refused(kHost, "10.1.0.1", "10.0.0.0/33", "d.toml:3: address: is not a subnet");
+  EXPECT_EQ(host.name, "h1");
+  EXPECT_EQ(host.address, "127.0.0.1:7420");
+  EXPECT_EQ(std::get<GuestHostConfig>(host.role).rack, "r1");
+  EXPECT_EQ(std::get<GuestHostConfig>(host.role).memory_bytes,
+            sysconf(_SC_PHYS_PAGES) * kPageSize / 2);
+  for (const char* share : {"0%", "101%", "nan%", "%"})
+    expect_refused(kHost, "1GiB", share, "d.toml:5: memory: a share must be");
+}
+
 TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
   expect_refused(kHost, "memory =", "memroy =", "d.toml:5: memroy: unknown key");
   expect_refused(kHost, "\"1GiB\"", "1", "d.toml:5: memory: must be a size");

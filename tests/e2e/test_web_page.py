@@ -1,7 +1,8 @@
 """The web page, against a real drain."""
 
 from browser import open_page
-from harness import scenario, vms, wait_for
+from domains import NOVA, Fleet
+from harness import needs_root, scenario, vms, wait_for
 
 ALTER_THE_STATUS = """
     const fetchAsItIs = window.fetch;
@@ -57,4 +58,19 @@ def test_the_page_follows_a_drain(lab):
             "1 unmanaged guests",
         ]
         # Chromium logs script errors, failed requests, and whatever the page's policy blocks.
+        assert page.get_log("browser") == []
+
+
+@needs_root
+def test_the_page_shows_a_roll_the_guests_that_stayed_and_the_events(lab):
+    fleet = Fleet(lab)
+    fleet.start("r01-h01", "managed", more=NOVA)
+    fleet.wait_until_listed({"managed": "r01-h01"})
+    lab.gangway("roll", "r01", "r02", "--run", "true", "--reason", "<b>CHG-7</b>", status=3)
+    with open_page(lab) as page:
+        text = lambda name: page.find_element("id", name).text
+        wait_for(lambda: text("roll-state").startswith("Stopped at r01"))
+        assert text("roll-racks").split("\n") == ["r01: draining", "r02: waiting"]
+        assert text("stayed").startswith("managed r01-h01 stayed") and "Nova" in text("stayed")
+        assert "<b>CHG-7</b>" in text("events") and "stopped" in text("events")
         assert page.get_log("browser") == []

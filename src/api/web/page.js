@@ -1,10 +1,12 @@
 // Asks the API about once a second, and draws what it says. The page changes nothing.
 import {drawPauses, drawSavings, drawUplinks} from './charts.js';
+import {drawEvents, drawRoll, drawStayed} from './lists.js';
 import {drawMap} from './map.js';
 import {byId, bytes, count, element, rate, share, time} from './parts.js';
 
 const MOST_ROWS = 200;
 const MOST_SLOW_HOSTS = 5;
+const TASKS = {MOVE_GUESTS: 'Move of', RETURN_GUESTS: 'Return to'};
 const TONES = {committed: 'entering', moving: 'leaving', waiting: 'idle', aborted: 'bad', refused: 'bad'};
 
 let report = null;  // of the drain on show
@@ -55,6 +57,12 @@ function drawChoice(drains, chosen) {
 function drawVerdict(drain) {
   const finished = drain.state === 'FINISHED';
   const verdict = byId('verdict');
+  if (finished && drain.kind !== 'EMPTY_PLACES') {
+    const arrived = drain.result === 'DRAINED' && drain.gone.length + drain.moves.lost === 0;
+    verdict.className = arrived ? 'idle' : 'bad';
+    verdict.textContent = arrived ? 'All have arrived' : 'Not all have arrived';
+    return;
+  }
   verdict.className = !finished ? 'leaving' : drain.safe_to_switch_off ? 'entering' : 'bad';
   verdict.textContent =
       drain.safe_to_switch_off ? 'Safe to switch off' :
@@ -74,9 +82,10 @@ function drawSummary(drain) {
   const {moves, savings} = drain;
   const finished = drain.state === 'FINISHED';
   const slow = drain.slow_hosts.map(host => `${host.name} (${host.slow}${host.recovered ? ', for a while' : ''})`);
-  byId('title').textContent = `${finished ? 'Drain of' : 'Draining'} ${drain.places.join(', ')}`;
+  byId('title').textContent = `${TASKS[drain.kind] ?? (finished ? 'Drain of' : 'Draining')} ${drain.places.join(', ')}`;
   byId('subtitle').textContent = `${drain.id}, started by ${drain.started_by} on ` +
       `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}` +
+      (drain.reason ? `. Reason: ${drain.reason}` : '') + (drain.misses_deadline ? '. It MISSES its deadline' : '') +
       (slow.length ? `. Slow hosts: ${slow.join(', ')}` : '');
 
   drawVerdict(drain);
@@ -131,12 +140,16 @@ function latestOf(drains) {
 }
 
 async function refresh() {
-  const [status, {drains}] = await Promise.all([get('/v1/status'), get('/v1/drains')]);
+  const [status, {drains}, {rolls}, {events}] = await Promise.all(
+      ['/v1/status', '/v1/drains', '/v1/rolls', '/v1/events?limit=50'].map(get));
   const chosen = drains.find(drain => `#${drain.id}` === location.hash) ?? latestOf(drains);
   document.body.className = chosen ? '' : 'no-drain';
   drawHealth(status);
   drawChoice(drains, chosen);
   drawMap(status, chosen);
+  drawRoll(rolls);
+  drawStayed(chosen);
+  drawEvents(events);
   if (!chosen) {
     byId('title').textContent = 'No drain yet';
     byId('subtitle').textContent = 'Start one with: gangway drain RACK';

@@ -115,7 +115,8 @@ ExitStatus status_of(const api::Drain& drain) {
 
 ExitStatus status_of(const api::Plan& plan) {
   const auto is_refused = [](const api::PlannedMove& move) { return !move.refused().empty(); };
-  if (!plan.obstacles().empty() || std::ranges::any_of(plan.moves(), is_refused))
+  if (!plan.obstacles().empty() ||
+      std::ranges::count_if(plan.moves(), is_refused) > plan.shut_down_size())
     return kGuestsLeftBehind;
   return plan.deadline_seconds() > 0 && !plan.meets_deadline() ? kError : kSuccess;
 }

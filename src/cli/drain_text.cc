@@ -17,7 +17,6 @@ using proto::DrainRecord;
 constexpr size_t kMaxUplinksShown = 8;
 constexpr size_t kMaxSlowHostsShown = 5;
 
-std::string seconds(double time) { return format_duration(from_seconds(time)); }
 std::string places(const api::Drain& drain) { return joined(drain.places()); }
 
 // A second attempt finds the pages of the first at its destination, which is no saving.
@@ -96,17 +95,6 @@ std::string describe_savings(const api::Savings& savings) {
   return columns.text("  ");
 }
 
-std::string note_on(const api::PlannedMove& move) {
-  std::vector<std::string> notes;
-  if (!move.refused().empty()) notes.push_back("refused: " + move.refused());
-  if (!move.throttled().empty()) notes.push_back("slowed: " + move.throttled());
-  if (!move.reads_all_because().empty()) {
-    notes.push_back(fmt::format("its pause reads all memory, in about {}: {}",
-                                seconds(move.pause_seconds()), move.reads_all_because()));
-  }
-  return joined(notes, "; ");
-}
-
 std::string describe_losses(const api::Drain& drain) {
   std::string text;
   for (const api::Straggler& domain : drain.lost()) {
@@ -118,13 +106,6 @@ std::string describe_losses(const api::Drain& drain) {
   const auto named = std::ranges::count(drain.lost(), "", &api::Straggler::destination);
   if (drain.moves().lost() > named)
     text += fmt::format("DOWN: {} more.\n", drain.moves().lost() - named);
-  return text;
-}
-
-std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggler>& guests) {
-  std::string text;
-  for (const api::Straggler& guest : guests)
-    text += fmt::format("  {} was not moved: {}\n", guest.guest(), guest.reason());
   return text;
 }
 
@@ -182,60 +163,11 @@ std::string cpu_limit_of(const api::Drain& drain) {
   return fmt::format("{} of each host's cores", drain.cpu_cores());
 }
 
-std::string describe_plan(const api::Plan& plan) {
-  Columns moves({"GUEST", "FROM", "TO", "MEMORY", "TO CROSS", "NOTE"});
-  size_t refused = 0;
-  for (const api::PlannedMove& move : plan.moves()) {
-    refused += move.refused().empty() ? 0 : 1;
-    moves.add({move.guest(), move.source(), move.refused().empty() ? move.destination() : "-",
-               format_bytes(move.memory_bytes()), format_bytes(move.core_bytes()), note_on(move)});
-  }
-  Columns uplinks({"UPLINK", "CAP", "OUT", "IN"});
-  for (const api::PlannedUplink& uplink : plan.uplinks()) {
-    uplinks.add({uplink.rack(), format_bit_rate(uplink.cap_bits_per_second()),
-                 format_bytes(uplink.bytes_out()), format_bytes(uplink.bytes_in())});
-  }
-  std::string text = fmt::format(
-      "{}\n{}\n{} with {} of memory: {} zero, {} shared.\n"
-      "About {} would cross the core, in about {} at a cap of {}.\n",
-      moves.text(), uplinks.text(), counted(plan.moves_size() - refused, "guest"),
-      format_bytes(plan.memory_bytes()), percent(plan.zero_bytes(), plan.memory_bytes()),
-      percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
-      seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
-  if (plan.similarity_bytes() > 0) {
-    text += fmt::format(
-        "That counts on similar pages to save {}, which they do if the cap is the limit.\n",
-        format_bytes(plan.similarity_bytes()));
-  }
-  if (plan.host_seconds() > plan.seconds()) {
-    text +=
-        fmt::format("The hosts, and not the cap, may be the limit: the busiest could need {}.\n",
-                    seconds(plan.host_seconds()));
-  }
-  if (refused > 0) text += counted(refused, "guest") + " would be left behind.\n";
-  text += describe_gone(plan.gone());
-  if (!plan.inactive_domains().empty()) {
-    text += fmt::format("These domains are shut off, and would stay defined there:\n  {}\n",
-                        fmt::join(plan.inactive_domains(), "\n  "));
-  }
-  if (!plan.obstacles().empty()) {
-    text += fmt::format(
-        "The drain would wait for these, and end as NOT safe unless they change:\n  {}\n",
-        fmt::join(plan.obstacles(), "\n  "));
-  }
-  if (plan.unsurveyed() > 0) {
-    text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
-  }
-  if (!plan.deadline_obstacle().empty()) {
-    text += fmt::format("That misses the deadline of {} at any cap, because {}.\n",
-                        seconds(plan.deadline_seconds()), plan.deadline_obstacle());
-  } else if (plan.deadline_seconds() > 0) {
-    text += fmt::format("{} {} the deadline of {}, which takes a cap of {}.\n",
-                        refused > 0 ? "Moving the others" : "That",
-                        plan.meets_deadline() ? "meets" : "misses",
-                        seconds(plan.deadline_seconds()), format_bit_rate(plan.cap_for_deadline()));
-  }
-  return text + "Nothing was changed.\n";
+std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggler>& guests) {
+  std::string text;
+  for (const api::Straggler& guest : guests)
+    text += fmt::format("  {} was not moved: {}\n", guest.guest(), guest.reason());
+  return text;
 }
 
 std::string state_of(const api::Drain& drain) {
@@ -373,6 +305,8 @@ std::string describe_outcome(const api::Drain& drain) {
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
   }
+  if (!drain.shut_down().empty())
+    text += fmt::format("Shut down, since they could not move: {}.\n", joined(drain.shut_down()));
   if (!drain.stalled_on().empty()) {
     text += fmt::format("The drain gave up waiting for {}.\n", drain.stalled_on());
   }

@@ -91,6 +91,8 @@ std::string describe_roll(const Roll& roll) {
   for (const Roll::Rack& rack : roll.racks()) {
     racks.add({rack.name(), step_of(roll, rack) + (rack.failure().empty() ? "" : ": stopped"),
                time(rack.drain_seconds()), time(rack.work_seconds()), joined(rack.drains(), " ")});
+    if (!rack.shut_down().empty())
+      stayed += fmt::format("  Shut down in {}: {}\n", rack.name(), joined(rack.shut_down()));
     for (const api::Straggler& guest : rack.stayed()) {
       stayed += fmt::format("  {}{}{}: {}\n", guest.guest(), guest.source().empty() ? "" : " on ",
                             guest.source(), guest.reason());

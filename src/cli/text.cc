@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/units.h"
+
 namespace gangway::cli {
 namespace {
 
@@ -33,6 +35,8 @@ std::string Columns::text(std::string_view indent) const {
 std::string counted(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
+
+std::string seconds(double time) { return format_duration(from_seconds(time)); }
 
 std::string percent(double part, double whole) {
   return fmt::format("{:.0f}%", whole > 0 ? 100 * part / whole : 0);

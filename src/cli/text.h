@@ -21,6 +21,7 @@ class Columns {
 };
 
 std::string counted(uint64_t count, std::string_view noun);  // "1 guest", "2 guests"
+std::string seconds(double time);                            // "1.5 s"
 std::string percent(double part, double whole);              // "37%"
 std::string bar(double part, double whole, int width);
 std::string joined(const auto& texts, std::string_view separator = ", ") {

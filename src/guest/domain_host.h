@@ -128,6 +128,8 @@ class DomainHost {
   virtual void set_autostart(const std::string& uuid, bool autostart) = 0;
   virtual uint64_t memory_of_next_boot(const std::string& /*uuid*/) { return 0; }  // in bytes
   virtual void start(const std::string& uuid) = 0;  // as `virsh start`, unless it is active
+  // As `virsh shutdown`. Throws Error::kConflict for a transient domain, which would be gone.
+  virtual void shut_down(const std::string& /*uuid*/) {}
   virtual void label(const std::string& uuid, const proto::LabelDomain& labels) = 0;
 
   // ---- The fence

@@ -28,6 +28,7 @@ class Domains {
   Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
   Task<> list_unmovable(proto::LibvirtAnswer& answer);
   Task<> list_domains(proto::LibvirtAnswer& answer);
+  Task<proto::Done> shut_down(std::string uuid);
   Task<proto::Done> label(proto::LabelDomain labels);
   Task<proto::Done> define(proto::DefineDomain request);
   Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);

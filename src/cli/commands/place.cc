@@ -12,7 +12,7 @@ struct Options {
   std::string name;
   std::string cap;
   bool stays_off = false;
-  std::optional<bool> separate_hosts, separate_racks;
+  std::optional<bool> separate_hosts, separate_racks, shut_down;
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
 };
@@ -86,13 +86,14 @@ void list_hosts(Invocation& invocation, const Options&) {
 }
 
 std::string describe(const api::GroupList& list) {
-  Columns columns({"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE", "SEPARATE RACKS"});
+  Columns columns(
+      {"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE", "SEPARATE RACKS", "IF STUCK"});
   for (const proto::GroupRecord& group : list.groups()) {
     columns.add(
         {group.name(), group.separate_hosts() ? "yes" : "no",
          group.max_moving() > 0 ? std::to_string(group.max_moving()) : "any",
          group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's",
-         group.separate_racks() ? "yes" : "no"});
+         group.separate_racks() ? "yes" : "no", group.shut_down() ? "shut down" : "stay"});
   }
   return columns.text();
 }
@@ -114,6 +115,7 @@ void set_group(Invocation& invocation, const Options& options) {
   api::UpdateGroup request;
   if (options.separate_hosts) request.set_separate_hosts(*options.separate_hosts);
   if (options.separate_racks) request.set_separate_racks(*options.separate_racks);
+  if (options.shut_down) request.set_shut_down(*options.shut_down);
   if (const auto& text = options.max_moving) {
     request.set_max_moving(limit_from(*text, [&] {
       uint32_t count = 0;
@@ -188,6 +190,11 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
       "--separate-racks,!--no-separate-racks",
       [options](int64_t count) { options->separate_racks = count > 0; },
       "Anti-affinity: keep the group's guests in different racks");
+  // This lets a rack be emptied although it has domains that cannot move. It is off because those
+  // then stay down. Turn it on for guests that can be spared for a window. See journal/roll.md.
+  command->add_flag_function(
+      "--shut-down,!--no-shut-down", [options](int64_t count) { options->shut_down = count > 0; },
+      "Let a drain shut down the group's domains that cannot move");
   add_value(command, "--max-moving", "COUNT", options->max_moving,
             "Disruption budget: how many of its guests may move at once, or none for no limit");
   add_value(command, "--max-pause", "TIME", options->max_pause,

@@ -53,6 +53,7 @@ void Closer::step() {
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
   if (now() < state_.last_decision + kLongestWindDown && !awaited_pages(state_).empty()) return;
   if (now() < state_.last_decision + kSettleWait && !are_ends_settled()) return;
+  if (shutdowns_.step()) return;
   state_.start_task("closing drain " + state_.id(),
                     state_.closing.run(50ms, [this] { return close(); }));
 }
@@ -151,6 +152,7 @@ Task<> Closer::close() {
   }
   *summary.mutable_gone() = gone_guests(cluster_.records, record);
   if (safe) summary.set_safe_unix_ms(unix_ms());
+  shutdowns_.add_to(summary);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.clear_waiting_for();

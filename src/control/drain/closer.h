@@ -2,6 +2,7 @@
 
 #include "control/drain/drain_state.h"
 #include "control/drain/safety.h"
+#include "control/drain/shutdowns.h"
 
 namespace gangway::control {
 
@@ -20,6 +21,7 @@ class Closer {
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
+  Shutdowns shutdowns_{state_};
   std::optional<Time> refusing_since_;  // with nothing else left to wait for
 };
 

@@ -7,6 +7,7 @@
 #include "control/drain/copy_comparison.h"
 #include "control/drain/routes.h"
 #include "control/drain/safety.h"
+#include "control/drain/shutdowns.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
 
@@ -162,6 +163,14 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
+void foresee_shutdowns(const Records& records, api::Plan& plan) {
+  for (const api::PlannedMove& move : plan.moves()) {
+    if (move.refused().empty()) continue;
+    if (!may_be_shut_down(records, move.guest())) return plan.clear_shut_down();
+    plan.add_shut_down(move.guest());
+  }
+}
+
 // A drain would wait for such a guest to run, and then give up.
 std::string why_it_stays_down(const proto::GuestRecord& guest) {
   const bool is_stopped = guest.state() == proto::GuestRecord::STOPPED;
@@ -271,6 +280,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   *plan.totals.mutable_gone() = gone_guests(cluster.records, drain);
   for (std::string& domain : inactive_domains(cluster, drain))
     plan.totals.add_inactive_domains(std::move(domain));
+  if (!is_routed(drain) && std::ranges::none_of(plan.steps, &Plan::Step::may_fit_later))
+    foresee_shutdowns(cluster.records, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

@@ -24,6 +24,8 @@ proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& req
   if (request.has_separate_hosts()) group.set_separate_hosts(request.separate_hosts());
   if (request.has_separate_racks()) group.clear_separate_racks();
   if (request.separate_racks()) group.set_separate_racks(true);
+  if (request.has_shut_down()) group.clear_shut_down();
+  if (request.shut_down()) group.set_shut_down(true);
   if (request.has_max_moving()) group.set_max_moving(request.max_moving());
   if (request.has_max_pause_us()) group.clear_max_pause_us();
   if (request.max_pause_us() > 0) group.set_max_pause_us(request.max_pause_us());
@@ -238,6 +240,7 @@ Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
   request.set_name(group.name());
   request.set_separate_hosts(group.separate_hosts());
   request.set_separate_racks(group.separate_racks());
+  request.set_shut_down(group.shut_down());
   request.set_max_moving(group.max_moving());
   request.set_max_pause_us(group.max_pause_us());
   co_await update_group(std::move(request), std::move(actor));
@@ -252,7 +255,8 @@ Task<proto::GroupRecord> ClusterApi::update_group(api::UpdateGroup request, std:
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     group = updated(value_at(records_.groups.all(), name).record, request);
     records_.groups.put(transaction, name, records_.groups.revision(name), group);
-    return Event{actor, "group", name, "", describe(group)};
+    return Event{actor, "group", name, "",
+                 describe(group) + (group.shut_down() ? ", shut down if they cannot move" : "")};
   });
   co_await reconciler->await_new_rules();
   co_return group;

@@ -1,5 +1,6 @@
 #include "control/requests/roll_api.h"
 
+#include "control/drain/shutdowns.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/roller.h"
@@ -100,7 +101,8 @@ api::RollPlan::Rack foresee(const ClusterView& cluster, const std::string& name)
     rack.set_guests(rack.guests() + 1);
     rack.set_memory_bytes(rack.memory_bytes() + guest.definition().memory_bytes());
     std::string why = ledger::why_it_must_stay(guest.definition());
-    if (why.empty()) why = cluster.why_held_on_host(each, guest.owner());
+    if (why.empty() || may_be_shut_down(cluster.records, each))
+      why = cluster.why_held_on_host(each, guest.owner());
     if (!why.empty() && rack.obstacles_size() < kMaxObstacles)
       rack.add_obstacles(fmt::format("{}: {}", each, why));
   }

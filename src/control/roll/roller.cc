@@ -227,6 +227,7 @@ Task<> Roller::follow_drain(Rack& rack) {
   rack.add_drains(drain.id());
   rack.set_drain_seconds(rack.drain_seconds() + drain.elapsed_seconds());
   note_stayed(rack, drain);
+  rack.mutable_shut_down()->MergeFrom(drain.shut_down());
   add_counts(*roll_.mutable_moves(), drain.moves());
   if (const std::string why = why_it_failed(drain); !why.empty())
     co_return co_await stop(rack, Roll::GUESTS, fmt::format("drain {} {}", drain.id(), why));

@@ -231,6 +231,14 @@ class Host final : public guest::DomainHost {
     with_domain("starting a domain", uuid, work, kStartTimeout);
   }
 
+  void shut_down(const std::string& uuid) override {
+    with_domain("shutting a domain down", uuid, [](const DomainHandle& domain) {
+      if (!is_defined(domain))
+        throw Error(Error::kConflict, "it is transient, and could not be started again");
+      check(virDomainShutdown(domain.get()));
+    });
+  }
+
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
     with_domain("labelling a domain", uuid, [=](const DomainHandle& domain) {
       const pugi::xml_document live = parse_xml(xml_of(domain));

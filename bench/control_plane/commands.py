@@ -1,0 +1,54 @@
+#!/usr/bin/python3
+"""Times an administrator's commands against 40 simulated racks with 25,600 guests. See run.py."""
+
+import contextlib
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from run import BIN, Cluster
+
+RACKS = " ".join(f"r{i:03}" for i in range(1, 41))
+QUESTIONS = [
+    "vm list",
+    "vm list --rack r007",
+    "vm show r007-h07-g07",
+    "host list",
+    "vm move r007-h07-g07 --to r020 --dry-run",
+    "uncordon r001 --return --dry-run",
+    f"roll {RACKS} --run true --dry-run",
+    "rolls list",
+]
+CHANGES = [
+    "vm move r007-h07-g07 --to r020 --detach",
+    "uncordon r001 --return --cap 400Gbps --detach",
+]
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = Cluster(root, stack)
+        command = [BIN / "bench-simulated-racks", "certs", cluster.ip, "40"]
+        if cluster.start("racks", *command, stdout=subprocess.PIPE).stdout.readline() != "ready\n":
+            raise SystemExit((root / "racks.log").read_text())
+        cluster.wait_until_live(40 * 32)
+
+        def seconds(words: str) -> str:
+            start = time.monotonic()
+            client = [str(BIN / "gangway"), "--config", "client.toml", *words.split()]
+            subprocess.run(client, cwd=root, stdout=subprocess.DEVNULL, check=True)
+            return f"{time.monotonic() - start:.2f}"
+
+        roll = cluster.gangway("roll", "r001", "r002", "r003", "--run", "true", "--cap", "400Gbps")
+        print(f"a roll of 1,920 guests: {roll['moves']['committed']} moves", flush=True)
+        for words in QUESTIONS + CHANGES:
+            times = ", ".join(seconds(words) for _ in range(3 if words in QUESTIONS else 1))
+            print(f"{words.replace(RACKS, 'RACK...')}: {times} s", flush=True)
+
+
+if __name__ == "__main__":
+    main()

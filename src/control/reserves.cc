@@ -36,8 +36,10 @@ std::string rack_of_control_host(const Records& records, const std::string& name
 // At most a minority is behind, and all of those may be served by one member.
 Reserves::Reserves(const Records& records)
     : records_(records),
-      catch_up_bytes_(std::max(records.settings.all().size(), records.ledger.etcd.members()) / 2 *
-                      etcd::catch_up_room(records.ledger.etcd.database_bytes())) {
+      catch_up_bytes_(
+          (std::max({records.settings.all().size(), records.ledger.etcd.members(), size_t{1}}) -
+           1) /
+          2 * etcd::catch_up_room(records.ledger.etcd.database_bytes())) {
   for (const auto& [name, stored] : records.settings.all())
     ++control_hosts_[rack_of_control_host(records, name)];
 }

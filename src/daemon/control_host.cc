@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/service.h"
+#include "base/pool.h"
 #include "control/own_uplink.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/removal.h"
@@ -27,6 +28,7 @@ etcd::SupervisorSettings supervisor_settings(const Config& config, const Control
 }  // namespace
 
 Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
+  favour_the_loop();  // every pause waits for a call to the ledger
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
   network.peers().limit_memory(config.daemon_memory);
@@ -59,6 +61,7 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon) {
   etcd::SupervisorSettings settings = supervisor_settings(config, host);
   settings.abandon = std::move(abandon);
+  favour_the_loop();  // etcd inherits that
   return etcd::supervise(std::move(settings));
 }
 

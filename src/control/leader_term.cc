@@ -22,35 +22,43 @@ LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Ter
 }
 
 Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event, Held held) {
+  std::vector<Event> events;
+  if (event) events.push_back(std::move(*event));
+  return write_with_events(std::move(transaction), std::move(events), std::move(held));
+}
+
+Task<bool> LeaderTerm::write_with_events(etcd::Transaction transaction, std::vector<Event> events,
+                                         Held held) {
   if (over()) throw not_leader();  // a store from a backup may still hold this term
   const auto fence = *raising_of_fence().expect.begin();
-  if (event) {
+  const uint64_t first = events.empty() ? 0 : last_event_ + 1;
+  for (const Event& event : events) {
     transaction.expect.insert(fence);
     proto::EventRecord record;
     record.set_sequence(++last_event_);
     record.set_unix_ms(unix_ms());
-    record.set_actor(event->actor);
-    record.set_kind(event->kind);
-    record.set_subject(event->subject);
-    record.set_drain(event->drain);
-    record.set_text(event->text);
-    record.set_by_host(event->by_host);
-    record.set_request_id(event->request_id);
-    record.set_guests(event->guests);
+    record.set_actor(event.actor);
+    record.set_kind(event.kind);
+    record.set_subject(event.subject);
+    record.set_drain(event.drain);
+    record.set_text(event.text);
+    record.set_by_host(event.by_host);
+    record.set_request_id(event.request_id);
+    record.set_guests(event.guests);
     records_.events.put(transaction, event_name(last_event_), 0, record);
   }
   // The store may commit events in another order than that of their numbers.
-  const auto close = [this, number = event ? last_event_ : 0](void*) {
-    if (open_events_.erase(number) != 0) event_ended_.notify();
+  const auto close = [this, first](void*) {
+    if (open_events_.erase(first) != 0) event_ended_.notify();
   };
   const std::unique_ptr<void, decltype(close)> closer(this, close);
-  if (event) open_events_.insert(last_event_);
+  if (first != 0) open_events_.insert(first);
   bool written = false;
   try {
     written = co_await records_.ledger.write(term_, transaction);
   } catch (const Error& error) {
     if (error.kind() == Error::kConflict) throw not_leader();
-    if (event && error.kind() == Error::kUnknown)
+    if (first != 0 && error.kind() == Error::kUnknown)
       unanswered_at_ = std::max(unanswered_at_, fence.second);
     if (held && error.kind() == Error::kUnknown) {
       start("learning the outcome of a write",
@@ -58,11 +66,12 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     }
     throw;
   }
-  if (written && event) {
-    spdlog::info("{} {}: {} (actor={}{}{})", event->kind, event->subject, event->text, event->actor,
-                 event->drain.empty() ? "" : " drain=", event->drain);
+  if (!written) co_return false;
+  for (const Event& event : events) {
+    spdlog::info("{} {}: {} (actor={}{}{})", event.kind, event.subject, event.text, event.actor,
+                 event.drain.empty() ? "" : " drain=", event.drain);
   }
-  co_return written;
+  co_return true;
 }
 
 // Once the store has answered a transaction either way, no late twin of it can succeed, since the

@@ -36,6 +36,8 @@ class LeaderTerm {
   // event is logged if and only if the transaction succeeds. If the store does not answer, `held`
   // outlives the call, until the transaction has taken effect or never can.
   Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {}, Held held = {});
+  Task<bool> write_with_events(etcd::Transaction transaction, std::vector<Event> events,
+                               Held held = {});
   // Calls `decide` to fill a transaction from the cache, until one succeeds or is left empty.
   // `decide` returns the event to log with it.
   using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;

@@ -1,5 +1,7 @@
 #include "control/controllers/notices.h"
 
+#include <ranges>
+
 #include "base/names.h"
 
 namespace gangway::control {
@@ -23,20 +25,20 @@ Task<> log_notices(ClusterView& cluster) {
     if (!stored.record.notices().empty()) hosts.push_back(host);
   }
   for (const std::string& host : hosts) {
-    for (int i = 0; i < kMaxAtOnce; ++i) {
-      auto [record, revision] = value_at(table.all(), host);
-      if (record.notices().empty()) break;
-      const proto::Notices::Notice& notice = record.notices(0);
-      const Event event{.actor = host,
+    auto [record, revision] = value_at(table.all(), host);
+    std::vector<Event> events;
+    for (const auto& notice : record.notices() | std::views::take(kMaxAtOnce)) {
+      events.push_back({.actor = host,
                         .kind = kind_of(notice),
                         .subject = is_name(notice.guest()) ? notice.guest() : "",
                         .text = excerpt(notice.text(), kMaxTextBytes),
-                        .by_host = true};
-      record.mutable_notices()->DeleteSubrange(0, 1);
-      etcd::Transaction transaction;
-      table.put(transaction, host, revision, record);
-      co_await cluster.term.write(std::move(transaction), event);
+                        .by_host = true});
     }
+    if (events.empty()) continue;
+    record.mutable_notices()->DeleteSubrange(0, events.size());
+    etcd::Transaction transaction;
+    table.put(transaction, host, revision, record);
+    co_await cluster.term.write_with_events(std::move(transaction), std::move(events));
   }
 }
 

@@ -27,6 +27,12 @@ constexpr double kHeavyWriteShare = 0.125;
 // moves that had all the uplink they wanted took up to three times as long as planned.
 constexpr double kStartMargin = 3;
 
+// More moves start, whatever the limit, while those that run have fewer seconds than this to send.
+// A domain takes up to a second to send its first page, and what is left of a move is only an
+// estimate.
+constexpr double kLookaheadForDomain = 2.5;
+constexpr double kLookaheadForEmulated = 0.25;
+
 // The coordinator needs a moment to learn that an order has been carried out.
 constexpr Duration kRepeatDelay = 1s;
 
@@ -69,7 +75,11 @@ const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(finished_, [&](const auto& move) { return move.second <= now; });
   const double uplink_seconds = backlog();
   set_priorities(uplink_seconds);
-  const size_t bulk = count_bulk();
+  const auto is_full_for = [&, bulk = count_bulk(),
+                            in_hand = seconds_in_hand()](const auto& order) {
+    const double lookahead = order.uuid().empty() ? kLookaheadForEmulated : kLookaheadForDomain;
+    return bulk >= (in_hand < lookahead ? max_moves() : limit_);
+  };
   const auto is_heavy_writer = [&](const proto::MoveOrder& order) {
     return order.write_bytes_per_second() >= kHeavyWriteShare * cap_;
   };
@@ -85,7 +95,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
       break;
     }
     const bool critical = kStartMargin * seconds_left(order, 1) > uplink_seconds;
-    if (!critical && (bulk >= limit_ || (has_heavy_writer && is_heavy_writer(order)))) continue;
+    if (!critical && (is_full_for(order) || (has_heavy_writer && is_heavy_writer(order)))) continue;
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
     best = &order;
@@ -97,6 +107,15 @@ const proto::MoveOrder* Admission::admit(Time now) {
   move.progress.set_id(best->id());
   move.progress.set_share_left(1);
   return &move.order;
+}
+
+// How long the uplink needs for the cold pages of the running moves.
+double Admission::seconds_in_hand() const {
+  double bytes = 0;
+  for (const auto& [id, move] : running_) {
+    if (!move.progress.bulk_done()) bytes += move.progress.share_left() * move.order.core_bytes();
+  }
+  return bytes / cap_;
 }
 
 // How long the uplink needs for all that is left, in seconds.

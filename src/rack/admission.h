@@ -55,6 +55,7 @@ class Admission {
   }
   size_t count_bulk() const;
   size_t max_moves() const;
+  double seconds_in_hand() const;
   double backlog() const;
   void set_priorities(double uplink_seconds);
   std::optional<int> contention(const proto::MoveOrder& order) const;

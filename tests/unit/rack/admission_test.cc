@@ -90,6 +90,14 @@ TEST_F(Admissions, ReplaceAMoveThatHasOnlyItsRoundsLeft) {
   EXPECT_EQ(admit_all(), 5);
 }
 
+TEST_F(Admissions, StartTheNextMoveBeforeTheOthersRunOutOfPages) {
+  order(100);
+  for (int id = 1; id <= 100; ++id) order_of(id).set_uuid("a domain");
+  admit_all();
+  for (const uint64_t id : {1, 2, 3, 4}) tell(id, 0.1);
+  EXPECT_EQ(admit_all(), 5);
+}
+
 TEST_F(Admissions, BoundTheMovesOfAHostEvenIfNoneOfThemEnds) {
   order(100);
   for (int id = 1; id <= 100; ++id) order_of(id).set_source("one");

@@ -17,6 +17,7 @@ constexpr Duration kLongestWindDown = 11min;
 constexpr Duration kSettleWait = 10s;  // a keeper restores autostart before it settles
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kHostsWait = 60s;
+constexpr Duration kFirstHostsPoll = 5ms;  // mostly only a notice is still on its way
 constexpr Duration kHostsPollInterval = 100ms;
 
 // A host that fencing has just switched off may be back in a moment. That is worth waiting for,
@@ -90,7 +91,8 @@ bool Closer::is_empty() const {
 // been started is about to be listed, and then moved. Another drain's log is on its way to a new
 // mirror.
 Task<SafetyEvidence> Closer::wait_for_hosts() {
-  for (const Time deadline = now() + kHostsWait;; co_await sleep(kHostsPollInterval)) {
+  const Time deadline = now() + kHostsWait;
+  for (Duration rest = kFirstHostsPoll;; rest = std::min(2 * rest, kHostsPollInterval)) {
     SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
     co_await ask_about_spare_copies(cluster_, state_.record, evidence);
     const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
@@ -105,6 +107,7 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
       state_.awaited_on_hosts.clear();
       co_return evidence;
     }
+    co_await sleep(rest);
   }
 }
 

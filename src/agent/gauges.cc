@@ -4,6 +4,7 @@
 #include <openssl/rand.h>
 
 #include <ctime>
+#include <thread>
 
 #include "agent/cpu_limit.h"
 #include "base/cpu_limiter.h"
@@ -56,6 +57,15 @@ class CoresGauge : public Gauge {
     co_await sleep(kNap);
     co_return std::max({now() - began - kNap, job_began_ ? now() - *job_began_ : 0s,
                         std::exchange(job_took_, 0s)});
+  }
+  // libvirtd and QEMU wake dozens of times in a pause, at this priority.
+  Task<Duration> wait_on_waking(Duration span) override {
+    co_return co_await blocking().run([span] {
+      const Time began = now();
+      int naps = 0;
+      for (; naps == 0 || now() < began + span; ++naps) std::this_thread::sleep_for(kNap);
+      return (now() - began) / naps - kNap;
+    });
   }
 
   double probe_size() const override { return 0.1; }

@@ -2,6 +2,7 @@
 
 #include "control/inventory/inventory.h"
 #include "control/libvirt_hosts.h"
+#include "control/overload.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
 #include "control/store_quorum.h"
@@ -25,6 +26,7 @@ class ClusterView {
   Records& records;
   ledger::Ledger& ledger;
   net::Network& network;
+  Overload overload;
   LeaderTerm term;
   RackLinks racks;
   StoreQuorum quorum{settings.store_members, records, network};

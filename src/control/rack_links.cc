@@ -196,6 +196,7 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
   const bool was_given_up = std::exchange(link.given_up, false);
   link.heard = now();
+  link.core_wait_us = {report.core_wait_us().begin(), report.core_wait_us().end()};
   link.started.clear();
   for (const proto::MoveProgress& move : report.started()) {
     const float left = move.share_left();  // which may not even be a number

@@ -66,6 +66,9 @@ class RackLinks {
   bool is_slow(const std::string& host) const {
     return live(host) && health(host).slow != proto::NOT_SLOW;
   }
+  Duration core_wait(const std::string& host) const {  // see overload.h
+    return value_at(link(records_.rack_of(host)).core_wait_us, host) * 1us;
+  }
   std::string slow_resource(const std::string& host) const;  // "link", "disk", "cores" or empty
   bool all_polled() const { return all_polled_; }            // all that will answer promptly have
 
@@ -135,6 +138,7 @@ class RackLinks {
     absl::flat_hash_map<uint64_t, proto::MoveProgress> started;
     std::vector<proto::HostHealth> heard_hosts;
     bool hosts_complete = false;
+    std::map<std::string, uint32_t> core_wait_us;
     UplinkMeter meter;
   };
 

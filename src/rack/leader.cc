@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <ranges>
-#include <set>
 
 #include "base/lists.h"
 #include "proto/doctor.pb.h"
@@ -19,11 +18,9 @@ using net::Call;
 constexpr Duration kMaxJoinWait = 1s;
 constexpr Duration kMaxJoinWaitForAll = 3s;  // a leader that has resigned is slow, but will come
 constexpr Duration kMinJoinWait = 300ms;     // when there is no view to go by
-constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
-constexpr size_t kMaxLastWorkBytes = 16 * kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return a.SerializeAsString() == b.SerializeAsString();
@@ -83,6 +80,11 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
     if (move.bulk_done()) leader->orders_changed_.notify();
     co_return proto::Done();
   });
+  router.on<proto::CoreWait>(kOwnRack, [=](auto& wait, Call& call) -> Task<proto::Done> {
+    auto& hosts = (co_await current())->hosts_;
+    if (hosts.contains(call.caller().name)) hosts[call.caller().name].core_wait_us = wait.us();
+    co_return proto::Done();
+  });
   router.on<proto::SyncRack>(kControl, [=](auto& request, Call& call) -> Task<proto::RackReport> {
     co_return (co_await current())->sync_rack(request, *call.connection);
   });
@@ -92,11 +94,12 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
   });
   router.on<proto::Survey>(kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
     const auto leader = co_await current();
-    co_return co_await leader->survey(request);
+    co_return co_await relay_survey(request, leader->connections(), leader->uplink_);
   });
   router.on<proto::AskLastWork>(kControl, [=](auto& request, Call&) -> Task<proto::LastWork> {
     const auto leader = co_await current();
-    co_return co_await leader->last_work(request);
+    co_return co_await relay_last_work(request, leader->connections_to(request.hosts()),
+                                       leader->uplink_);
   });
   router.on<proto::AskLibvirt>(kControl, [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
     const auto leader = co_await current();
@@ -285,6 +288,9 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
     }
   }
   for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
+  for (const auto& [name, host] : hosts_) {
+    if (host.core_wait_us > 0) (*report.mutable_core_wait_us())[name] = host.core_wait_us;
+  }
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
   report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
   report.set_idle_us(to_microseconds(idle_));
@@ -326,45 +332,6 @@ Task<> Leader::run_move(proto::MoveOrder order) {
   }
   admission_.finished(order.id(), now());
   orders_changed_.notify();
-}
-
-Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
-  proto::SurveyHost question;
-  *question.mutable_survey() = request;
-  proto::SurveyReply all;
-  std::set<uint32_t> held;
-  const auto take = [&](const std::string&, const proto::SurveyReply& part) {
-    all.mutable_guests()->MergeFrom(part.guests());
-    held.insert(part.held().begin(), part.held().end());
-  };
-  // A plan can do without some.
-  co_await try_await(ask_each<proto::SurveyReply>(connections(), question, kSurveyTimeout, take));
-  all.mutable_held()->Add(held.begin(), held.end());
-  co_await uplink_->spend(Uplink::kOut, wire_size(all));
-  co_return all;
-}
-
-Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
-  uplink_->charge(Uplink::kIn, wire_size(request));
-  proto::AskLastWorkOnHost question;
-  question.set_list_logs(request.list_logs());
-  question.set_list_running(request.list_running());
-  proto::LastWork latest;
-  const auto take = [&](const std::string& host, const proto::LastWork& own) {
-    if (own.ByteSizeLong() > kMaxLastWorkBytes) return;
-    if (request.name_hosts()) latest.add_answered(host);
-    for (const proto::LastWork::Log& log : own.logs()) {
-      if (request.list_logs()) (*latest.add_logs() = log).set_host(host);
-    }
-    if (request.list_running() && own.running_size() == 1)
-      (*latest.add_running() = own.running(0)).set_host(host);
-    if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
-      latest.set_ms_ago(own.ms_ago());
-  };
-  const Hosts hosts = connections_to(request.hosts());
-  co_await try_await(ask_each<proto::LastWork>(hosts, question, kSurveyTimeout, take));
-  uplink_->charge(Uplink::kOut, wire_size(latest));
-  co_return latest;
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {

@@ -29,6 +29,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   struct Host {
     proto::Join join;
     net::ConnectionPtr connection;
+    uint32_t core_wait_us = 0;
   };
 
   void join(const proto::Join& request, net::ConnectionPtr connection);
@@ -39,10 +40,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   proto::RackReport sync_rack(const proto::SyncRack& request, net::Connection& coordinator);
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
-  Task<proto::SurveyReply> survey(proto::Survey request);
   Hosts connections() const;
   Hosts connections_to(const auto& names) const;  // those that are live
-  Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 
   const std::string name_;  // of this host

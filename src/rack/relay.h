@@ -44,4 +44,10 @@ Task<Reply> relay(Request request, Hosts hosts, std::shared_ptr<Uplink> uplink) 
   co_return all;
 }
 
+// These two merge the answers that came in time.
+Task<proto::SurveyReply> relay_survey(proto::Survey request, Hosts hosts,
+                                      std::shared_ptr<Uplink> uplink);
+Task<proto::LastWork> relay_last_work(proto::AskLastWork request, Hosts hosts,
+                                      std::shared_ptr<Uplink> uplink);
+
 }  // namespace gangway::rack

@@ -134,6 +134,7 @@ void Dispatcher::give_orders(Source& source, size_t max) {
   bool crowded_out = false;
   for (LeavingGuest* entry : source.queue) {
     if (source.ordered.size() >= max || now() < cluster_.next_order) break;
+    if (!have_cores_for(*entry)) continue;
     if (entry->retry.needs_solo_retry() || !is_due(*entry) || !is_expected(entry)) continue;
     if (count_like(source, &LeavingGuest::source, *entry) >= max_from_host ||
         (cluster_.racks.is_slow(entry->destination) &&
@@ -182,6 +183,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
       withdraw(entry);
     if (entry.stage == Stage::kOrdered) {
       source.ordered.push_back(&entry);
+      take_slot(entry);
     } else if (entry.stage != Stage::kWaiting || entry.destination.empty()) {
       next = source.queue.erase(next);
       continue;
@@ -192,6 +194,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   for (LeavingGuest* entry : state_.moving) {
     if (cluster_.records.rack_of(entry->source) != rack) continue;
     ++source.moving;
+    take_slot(*entry);
     if (const auto* progress = cluster_.racks.progress(rack, entry->move)) {
       // Pages that are written again are no progress when they are sent again.
       entry->share_left = std::min<double>(entry->share_left, progress->share_left());
@@ -231,6 +234,25 @@ bool Dispatcher::is_due(const LeavingGuest& entry) const {
          (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
 }
 
+bool Dispatcher::have_cores_for(const LeavingGuest& entry) const {
+  return !entry.is_domain ||
+         cluster_.overload.has_room(state_.ends(entry.source, entry.destination),
+                                    entry.retry.needs_quiet_hosts());
+}
+
+// At each step, since a move may have been redirected, or ordered by an earlier coordinator.
+void Dispatcher::take_slot(LeavingGuest& entry) {
+  if (!entry.is_domain) return;
+  const Overload::Ends ends = state_.ends(entry.source, entry.destination);
+  entry.slot = cluster_.overload.take(ends, entry.retry.needs_quiet_hosts());
+  const Duration max_pause = cluster_.max_pause(entry.definition, state_.record.gang());
+  for (const proto::HostRecord* end : ends) {
+    if (end != nullptr)
+      cluster_.overload.note_core_wait(*end, cluster_.racks.core_wait(end->name()), max_pause,
+                                       now());
+  }
+}
+
 bool Dispatcher::order(LeavingGuest& entry) {
   GANGWAY_CHECK(entry.stage == Stage::kWaiting && !state_.closing.is_running());
   if (!cluster_.fits(entry.definition, entry.destination)) return false;
@@ -240,6 +262,8 @@ bool Dispatcher::order(LeavingGuest& entry) {
   entry.group_rules = cluster_.records.groups.revision(entry.definition.group());
   entry.is_solo_retry = entry.retry.needs_solo_retry();
   state_.set_stage(entry, Stage::kOrdered);
+  entry.ordered_at = now();
+  take_slot(entry);
   entry.reservation =
       cluster_.reserve(entry.destination, entry.definition, ClusterView::Purpose::kMove);
   return true;
@@ -249,8 +273,7 @@ bool Dispatcher::order(LeavingGuest& entry) {
 bool Dispatcher::send_to(LeavingGuest& entry, const std::string& host) {
   if (entry.redirect || !is_possible(entry, host)) return false;
   if (entry.stage != Stage::kMoving) {
-    if (!cluster_.has_disks_for(host, state_.record.gang().copies(), disk_bytes(entry)))
-      return false;
+    if (!cluster_.has_disks_for(host, copies_of(entry), disk_bytes(entry))) return false;
     if (entry.stage == Stage::kOrdered) withdraw(entry);
     entry.destination = host;
     return true;
@@ -271,7 +294,7 @@ double Dispatcher::disk_bytes(const LeavingGuest& entry) const {
 
 ClusterView::Reservation Dispatcher::reserve_disks(const LeavingGuest& entry,
                                                    const std::string& host) {
-  return cluster_.reserve_disks(host, state_.record.gang().copies(), disk_bytes(entry));
+  return cluster_.reserve_disks(host, copies_of(entry), disk_bytes(entry));
 }
 
 proto::MoveOrder Dispatcher::make_order(const LeavingGuest& entry, const std::string& host) const {

@@ -26,9 +26,14 @@ class Dispatcher {
   void prune_queue(const std::string& rack, Source& source);
   void give_orders(Source& source, size_t max);
   void consider_solo_retry();
+  bool have_cores_for(const LeavingGuest& entry) const;
+  void take_slot(LeavingGuest& entry);
   bool is_due(const LeavingGuest& entry) const;
   bool is_possible(const LeavingGuest& entry, const std::string& host) const;
   bool order(LeavingGuest& entry);  // false if its destination no longer has the room
+  uint32_t copies_of(const LeavingGuest& entry) const {  // a domain's pages have no mirror
+    return entry.is_domain ? 1 : state_.record.gang().copies();
+  }
   double disk_bytes(const LeavingGuest& entry) const;
   ClusterView::Reservation reserve_disks(const LeavingGuest& entry, const std::string& host);
   proto::MoveOrder make_order(const LeavingGuest& entry, const std::string& host) const;

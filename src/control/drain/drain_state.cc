@@ -42,8 +42,7 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
     const auto* move = cluster.ledger.moves.find(name);
     if (move == nullptr) continue;
     note_move(*move);
-    if (move->gang() == id() && cluster.racks.live(move->source()))
-      failing.note_decided(*move, now());
+    if (move->gang() == id()) judge_hosts_by(*move);
   }
   for (const auto& host : changes.hosts) failing.excuse(host);
   losses.step(changes);
@@ -130,6 +129,19 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   }
 }
 
+void DrainState::judge_hosts_by(const proto::MoveRecord& move) {
+  if (cluster.racks.live(move.source())) failing.note_decided(move, now());
+  const proto::MoveStats& stats = move.stats();
+  const bool was_cut_short =
+      move.abort_cause() == proto::MoveRecord::PAUSE || !stats.cancelled_pause_us().empty();
+  const bool is_timed = move.outcome() == proto::MoveRecord::COMMITTED && stats.max_pause_us() > 0;
+  if (!move.has_domain() || !(was_cut_short || is_timed)) return;
+  const double stood_us = 1.0 * stats.pause_us() + stats.pause().quiet_stop_us();
+  cluster.overload.note_pause(ends(move.source(), move.destination()),
+                              was_cut_short ? 1 : stood_us / stats.max_pause_us(),
+                              guests.at(move.guest()).ordered_at, now());
+}
+
 // A slow store excuses only the attempt that it delayed, because some stores are always slow now
 // and then.
 bool DrainState::is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const {
@@ -157,7 +169,10 @@ void DrainState::set_stage(LeavingGuest& entry, Stage stage) {
   ++in_stage_[static_cast<int>(stage)];
   entry.stage = stage;
   if (stage != Stage::kOrdered) entry.reservation.reset();
-  if (stage != Stage::kOrdered && stage != Stage::kMoving) entry.disk_reservation.reset();
+  if (stage != Stage::kOrdered && stage != Stage::kMoving) {
+    entry.disk_reservation.reset();
+    entry.slot.reset();
+  }
   if (stage == Stage::kMoving) {
     moving.insert(&entry);
   } else {

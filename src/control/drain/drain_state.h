@@ -34,6 +34,9 @@ class DrainState {
   bool is_planning() const { return plan == PlanState::kMaking || plan == PlanState::kMakingStale; }
   void invalidate_plan() { plan = is_planning() ? PlanState::kMakingStale : PlanState::kStale; }
   bool has_moves() const { return count(Stage::kOrdered) > 0 || !moving.empty(); }  // or orders
+  Overload::Ends ends(const std::string& source, const std::string& destination) const {
+    return {cluster.ledger.hosts.find(source), cluster.ledger.hosts.find(destination)};
+  }
   void use_rack(const std::string& rack);
   bool is_busy(const std::string& rack) const;  // with the moves of any drain
 
@@ -79,6 +82,7 @@ class DrainState {
   void note_guest(const std::string& name);
   LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
+  void judge_hosts_by(const proto::MoveRecord& move);
   bool is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const;
 
   std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};

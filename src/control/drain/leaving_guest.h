@@ -42,6 +42,8 @@ struct LeavingGuest {
   proto::MoveOrder order;
   ClusterView::Reservation reservation;
   ClusterView::Reservation disk_reservation;  // and while it is moving
+  Overload::Slot slot;                        // likewise
+  Time ordered_at;
   bool is_solo_retry = false;
   etcd::Revision group_rules = 0;  // under which the order was given
 

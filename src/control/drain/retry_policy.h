@@ -21,6 +21,7 @@ class RetryPolicy {
   // Each host, as often as it has counted as failed. A plan tries the others first, however long
   // ago that was.
   const std::vector<std::string>& failed_hosts() const { return failed_hosts_; }
+  bool needs_quiet_hosts() const { return overruns >= 2; }  // that have no other move
   bool needs_solo_retry() const;
   bool given_up() const;  // whatever a plan might say
   std::string why_given_up() const;

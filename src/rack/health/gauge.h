@@ -20,6 +20,11 @@ class Gauge {
   virtual double ample_speed() const = 0;
   // For how long a tiny piece of work would have to wait just now. It costs next to nothing.
   virtual Task<Duration> delay(Hosts neighbours) = 0;
+  // For how long an ordinary thread that wakes must wait for the resource, on average over `span`.
+  virtual Task<Duration> wait_on_waking(Duration span) {
+    co_await sleep(span);
+    co_return 0s;
+  }
 
   // The work of one probe. It is more than a cache or a token bucket can hide.
   virtual double probe_size() const = 0;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLongWait = 20ms;  // a tiny piece of work usually waits for under a millisecond
+constexpr Duration kLeastCoreWait = 300us;  // with free cores it is about 100 us
 constexpr Duration kSuspectAfter = 3 * kLongWait;
 constexpr Duration kLongestProbe = 300ms;
 constexpr size_t kLoadsInProbe = 4;
@@ -49,7 +50,21 @@ Task<> HealthMonitor::stay_audible() {
   }
 }
 
+Task<> HealthMonitor::tell_core_wait() {
+  for (proto::CoreWait told;;) {
+    co_await member_.changed().until(
+        [&] { return !member_.view().gangs().empty() || told.us() > 0; });
+    const Duration wait =
+        co_await resources_.at(proto::SLOW_CORES).gauge->wait_on_waking(kLookEvery);
+    const bool matters = wait >= kLeastCoreWait && !member_.view().gangs().empty();
+    if (!matters && told.us() == 0) continue;
+    told.set_us(matters ? to_microseconds(std::min<Duration>(wait, 1s)) : 0);
+    if (const net::ConnectionPtr leader = member_.leader()) leader->tell(told);
+  }
+}
+
 Task<> HealthMonitor::run() {
+  spawn("telling the core wait", tell_core_wait());
   spawn("sending heartbeats", stay_audible());
   const proto::RackView& view = member_.view();
   for (;; co_await sleep(kLookEvery)) {

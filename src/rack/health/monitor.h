@@ -38,6 +38,7 @@ class HealthMonitor {
   };
 
   Task<> stay_audible();
+  Task<> tell_core_wait();
   Task<> look_at(proto::Slowness name, Resource& resource);
   Task<> judge(proto::Slowness name, Resource& resource);
   Task<> probe(Resource& resource, Gauge::Hosts neighbours, Duration max_age);

@@ -1,0 +1,91 @@
+#include "control/overload.h"
+
+#include <algorithm>
+
+namespace gangway::control {
+namespace {
+
+// The ends of moves for each core: at first, and at most. A move sleeps for much of its time.
+constexpr double kFirstPerCore = 2;
+constexpr double kMostPerCore = 3;
+
+// Shares of a pause's limit. The worst pauses are nearly twice as long as the median, which is
+// kept between these.
+constexpr double kShortPause = 0.4;
+constexpr double kLongPause = 0.65;
+constexpr double kGrowth = 0.1;  // once all moves have been replaced, or after a calm interval
+constexpr double kDeepestCut = 0.5;
+constexpr Duration kInterval = 1s;
+constexpr Duration kRestAfterLatePause = 10s;
+
+// With this core wait every core is busy.
+constexpr Duration kShortOfCores = 300us;
+// A host is starved if its core waits alone would fill a pause, or put its heartbeats at risk.
+constexpr int kWakingsInPause = 60;
+constexpr Duration kAlwaysStarved = 50ms;
+
+}  // namespace
+
+void Overload::Limit::cut(double to, Time now) {
+  allowed = std::max(1.0, to * std::min<double>(allowed, used + 1));
+  cut_at = changed_at = now;
+}
+
+std::vector<Overload::Limit*> Overload::limits_of(Ends ends) {
+  std::vector<Limit*> found;
+  for (const proto::HostRecord* host : ends) {
+    if (host == nullptr || host->cores() == 0) continue;
+    const Limit first{.cores = 1.0 * host->cores(), .allowed = kFirstPerCore * host->cores()};
+    for (const std::string& name : {host->name(), std::string()})
+      found.push_back(&limits_.try_emplace({host->processors(), name}, first).first->second);
+  }
+  return found;
+}
+
+bool Overload::has_room(Ends ends, bool alone) {
+  return std::ranges::all_of(limits_of(ends), [&](const Limit* limit) {
+    return limit->used == 0 || (!alone && limit->alone == 0 && limit->used + 1 <= limit->allowed);
+  });
+}
+
+Overload::Slot Overload::take(Ends ends, bool alone) {
+  const auto add = [limits = limits_of(ends), alone](int sign) {
+    for (Limit* limit : limits) {
+      limit->used += sign;
+      if (alone) limit->alone += sign;
+    }
+  };
+  add(+1);
+  return {this, [add](void*) { add(-1); }};
+}
+
+// A pause that is long while cores are free is its guest's own doing.
+void Overload::note_pause(Ends ends, double share, Time ordered, Time now) {
+  for (Limit* limit : limits_of(ends)) {
+    if (ordered <= limit->cut_at) continue;  // it says nothing of the present limit
+    if (share >= 1) limit->grows_from = now + kRestAfterLatePause;
+    if (share >= 1 || (share > kLongPause && now < limit->short_until)) {
+      limit->cut(std::max(kDeepestCut, (kShortPause + kLongPause) / 2 / share), now);
+    } else if (share < kShortPause && now >= limit->grows_from) {
+      limit->allowed = std::min(limit->allowed + kGrowth, kMostPerCore * limit->cores);
+    }
+  }
+}
+
+// Large moves have too few pauses to go by.
+void Overload::note_core_wait(const proto::HostRecord& host, Duration wait, Duration max_pause,
+                              Time now) {
+  for (Limit* limit : limits_of({&host})) {
+    if (wait >= kShortOfCores) limit->short_until = now + kInterval;
+    if (now < limit->changed_at + kInterval) continue;
+    if (wait >= std::min(max_pause / kWakingsInPause, kAlwaysStarved)) {
+      limit->cut(kDeepestCut, now);
+    } else if (now >= std::max(limit->short_until, limit->grows_from) &&
+               limit->allowed < kFirstPerCore * limit->cores) {
+      limit->allowed += std::max(1.0, kGrowth * limit->allowed);
+      limit->changed_at = now;
+    }
+  }
+}
+
+}  // namespace gangway::control

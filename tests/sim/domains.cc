@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sim/audit.h"
 #include "sim/cluster.h"
 #include "sim/domain_audit.h"
 #include "sim/fakes/disk.h"
@@ -21,6 +22,8 @@ constexpr Duration kMaxRecovery = 180s;
 
 bool busy = false;  // faults strike, and the administrator works
 int faults_in_force = 0;
+bool was_disturbed = false;
+auto& finished_drains = *new std::vector<api::Drain>;
 Time last_start;  // of a domain, by the administrator or by autostart
 
 Machine& any_host() {
@@ -64,7 +67,10 @@ void inflict(Machine& machine, uint64_t kind) {
   if (kind == 3) machine.side = 1;
   if (kind == 4) ++libvirtd(machine).outages;
   ++faults_in_force;
-  world().after(world().between(10ms, world().one_in(2) ? 1s : 15s), nullptr, [kind, &machine] {
+  was_disturbed = true;
+  const Duration length = world().between(10ms, world().one_in(2) ? 1s : 15s);
+  machine.out_until = std::max(machine.out_until, now() + length);
+  world().after(length, nullptr, [kind, &machine] {
     --faults_in_force;
     if (kind == 3) machine.side = 0;
     if (kind == 4) --libvirtd(machine).outages;
@@ -90,6 +96,7 @@ void hide_the_ledger(Machine& machine) {
   spdlog::info("FAULT: {} loses the control hosts", machine.name);
   machine.lost_racks = {""};
   ++faults_in_force;
+  was_disturbed = true;
   world().after(world().between(10s, 25s), nullptr, [&machine] {
     --faults_in_force;
     machine.lost_racks.clear();
@@ -220,6 +227,7 @@ std::shared_ptr<const bool> drain(const std::string& rack) {
       drain = co_await control::DrainApi(coordinator).watch_drain(watch);
       if (drain.safe_to_switch_off()) audit_safe(rack, asked);
     }
+    finished_drains.push_back(drain);
   });
 }
 
@@ -255,8 +263,10 @@ void run_domain_workload(uint64_t seed) {
   audit_the_domains();
   world().run_for(world().between(0s, 10s));
 
+  const Time began = now();
   busy = true;
   world().hiccup_odds = std::array{0, 300, 3000}[world().below(3)];
+  was_disturbed = world().hiccup_odds != 0;
   world().on_handover = [](const std::string& uuid) {
     const auto record = record_of_domain(uuid);
     if (!busy || !record || !world().one_in(4)) return;
@@ -283,6 +293,7 @@ void run_domain_workload(uint64_t seed) {
   world().run_for(1100ms);
   world().run_until([] { return faults_in_force == 0; }, 1h);
   await_calm();
+  for (const api::Drain& each : finished_drains) audit_resends(each, began, !was_disturbed);
 }
 
 }  // namespace gangway::sim

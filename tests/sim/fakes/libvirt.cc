@@ -36,6 +36,16 @@ void run_unless_forbidden(Qemu& qemu) {
   run_domain(qemu);
 }
 
+// Half of the pages are ones that other domains have, had, or will have.
+void write_pages(Qemu& qemu, uint64_t one_in) {
+  constexpr uint64_t kCommonPages = 30;
+  for (size_t page = 0; page < kMemoryBytes; page += kPageSize) {
+    if (!world().one_in(one_in)) continue;
+    std::mt19937_64 content(world().one_in(2) ? world().below(kCommonPages) : world().random());
+    for (size_t at = 0; at < kPageSize; at += 512) qemu.memory[page + at] = content();
+  }
+}
+
 class Instance : public guest::DirectVmm, public guest::PlainMemory {
  public:
   explicit Instance(Qemu& qemu) : qemu_(qemu) {}
@@ -101,6 +111,7 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
     require(std::ranges::any_of(qemus(), is_original), "promise 1: {} arrives with other memory",
             domain().name);
     if (*live().hold) run_unless_forbidden(qemu_);
+    if (qemu_.running && domain().qemu != &qemu_) write_pages(qemu_, /*one_in=*/2);
     if (!*qemu_.hold && domain().qemu != &qemu_) note("a suspended domain moved");
     domain().qemu = &qemu_;
     qemu_.hold.reset();
@@ -344,7 +355,7 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid) {
   domain.owed_autostart.clear();
   domain.is_returned = false;
   Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
-  for (size_t at = 0; at < kMemoryBytes; at += 512) qemu.memory[at] = world().random();
+  write_pages(qemu, /*one_in=*/1);
   return *(domain.qemu = &qemu);
 }
 

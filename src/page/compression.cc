@@ -7,11 +7,14 @@
 #include <utility>
 
 #include "base/error.h"
+#include "page/zero_bytes.h"
 
 namespace gangway::page {
 namespace {
 
-constexpr uint8_t kLz4Mark = 4;  // no zstd frame begins with it
+// No zstd frame begins with one of these.
+constexpr uint8_t kLz4Mark = 4;
+constexpr uint8_t kZeroBytesMark = 5;
 
 ZSTD_CCtx* fresh_compressor() {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -28,6 +31,13 @@ Buffer compress_with_lz4(const Buffer& plain) {
       LZ4_compress_default(as_text(plain.span()).data(), reinterpret_cast<char*>(packed.data() + 1),
                            static_cast<int>(plain.size()), static_cast<int>(packed.size() - 1));
   return size > 0 ? packed.slice(0, 1 + size) : plain;
+}
+
+Buffer without_zero_bytes(const Buffer& plain) {
+  const Buffer packed(1 + room_to_drop_zero_bytes(plain.size()));
+  packed.data()[0] = kZeroBytesMark;
+  const size_t size = 1 + drop_zero_bytes(plain.span(), packed.span().subspan(1));
+  return size < plain.size() ? packed.slice(0, size) : plain;
 }
 
 Error does_not_decompress(Bytes packed, Bytes plain) {
@@ -47,7 +57,8 @@ void decompress_with_lz4(Bytes packed, MutableBytes plain) {
 
 Buffer compress(const Buffer& plain, Effort effort) {
   if (effort == Effort::kNone || plain.empty()) return plain;
-  if (effort == Effort::kQuick) return compress_with_lz4(plain);
+  if (effort == Effort::kLeast && plain.size() % kLineBytes == 0) return without_zero_bytes(plain);
+  if (effort != Effort::kCore) return compress_with_lz4(plain);
   // Level 1 looks for matches of 6 or 7 bytes. Memory has many of 5, which cost no more to find.
   ZSTD_CCtx* const context = fresh_compressor();
   ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, 1);
@@ -62,7 +73,11 @@ Buffer compress(const Buffer& plain, Effort effort) {
 Buffer decompress(const Buffer& packed, size_t size) {
   if (packed.size() == size) return packed;
   Buffer plain(size);
-  if (!packed.empty() && packed.data()[0] == kLz4Mark) {
+  const uint8_t mark = packed.empty() ? 0 : packed.data()[0];
+  if (mark == kZeroBytesMark) {
+    if (!restore_zero_bytes(packed.span().subspan(1), plain.span()))
+      throw does_not_decompress(packed.span(), plain.span());
+  } else if (mark == kLz4Mark) {
     decompress_with_lz4(packed.span(), plain.span());
   } else {
     decompress_with_prefix(packed.span(), plain.span(), 0);

@@ -6,12 +6,14 @@ namespace gangway::page {
 
 enum class Effort {
   kNone,
+  kLeast,  // zero_bytes.h: little more than a copy
   kQuick,  // LZ4: it leaves a quarter more than the next, for two fifths of the CPU
   kCore,   // zstd, for what crosses the core
 };
 
-// A zstd frame, or the byte 4 and an LZ4 block, if that is shorter than `plain`. Otherwise `plain`
-// itself. It stands alone: its size says nothing about any other data. Any thread.
+// A zstd frame, the byte 4 and an LZ4 block, or the byte 5 and lines without their zero bytes. If
+// that is not shorter, it returns `plain` itself. It stands alone: its size says nothing about any
+// other data. Any thread.
 Buffer compress(const Buffer& plain, Effort effort);
 
 // `size` is the plain one. Throws Error::kCorrupt.

@@ -19,7 +19,7 @@ constexpr Duration kPeriod = 100ms;
 
 page::Effort CodecPolicy::choose() const {
   if (shortage_ < kPagesPerCodec) return page::Effort::kCore;
-  return shortage_ < 2 * kPagesPerCodec ? page::Effort::kQuick : page::Effort::kNone;
+  return shortage_ < 2 * kPagesPerCodec ? page::Effort::kQuick : page::Effort::kLeast;
 }
 
 void CodecPolicy::on_reply(const Reply& reply) {

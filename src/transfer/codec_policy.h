@@ -5,7 +5,7 @@
 
 namespace gangway::transfer {
 
-// Chooses zstd, LZ4 or no compression for the pages that one host sends without bases. A state
+// Chooses the codec for the pages that one host sends without bases. A state
 // machine without I/O.
 //
 // Compression trades cores for room on the uplink. So it goes to a cheaper codec while the cap is

@@ -28,7 +28,7 @@ TEST(Deltas, RebuildAPageFromTheBlocksThatDiffer) {
 TEST(Compression, NeverGrowsAnythingAndIsUndone) {
   for (const std::string& text :
        {std::string(), std::string("x"), page_numbered(1), page_numbered(1) + zero_pages(3)}) {
-    for (const Effort effort : {Effort::kNone, Effort::kQuick, Effort::kCore}) {
+    for (const Effort effort : {Effort::kNone, Effort::kLeast, Effort::kQuick, Effort::kCore}) {
       const Buffer packed = compress(Buffer::copy_of(as_bytes(text)), effort);
       EXPECT_EQ(packed.size() < text.size(), effort != Effort::kNone && text.size() > kPageSize);
       EXPECT_LE(packed.size(), text.size());
@@ -38,7 +38,7 @@ TEST(Compression, NeverGrowsAnythingAndIsUndone) {
 }
 
 TEST(Compression, RefusesWhatDoesNotComeToTheStatedSize) {
-  for (const Effort effort : {Effort::kQuick, Effort::kCore}) {
+  for (const Effort effort : {Effort::kLeast, Effort::kQuick, Effort::kCore}) {
     const Buffer packed = compress(Buffer::copy_of(as_bytes(zero_pages(2))), effort);
     for (const size_t size : {size_t{0}, kPageSize, 3 * kPageSize}) {
       EXPECT_THAT([&] { decompress(packed, size); }, Fails(Error::kCorrupt, "do not decompress"));

@@ -19,7 +19,7 @@ class Codec : public testing::Test {
   // Sends two thousand pulls, and counts the last thousand by their codec.
   std::map<page::Effort, int> send(Limits limits) {
     const std::map<page::Effort, std::pair<double, double>> seconds_and_bytes{
-        {kNone, {1, 1}}, {kQuick, {2.5, 0.53}}, {kCore, {4.5, 0.43}}};
+        {kLeast, {1, 0.8}}, {kQuick, {2.5, 0.53}}, {kCore, {4.5, 0.43}}};
     std::map<page::Effort, int> counts;
     for (int pull = 0; pull < 2000; ++pull) {
       const page::Effort codec = policy_.choose();
@@ -46,13 +46,13 @@ class Codec : public testing::Test {
 
 TEST_F(Codec, FollowsTheBottleneckBothWays) {
   EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
-  EXPECT_EQ(send({.cores = 2, .cap = 5})[kNone], 1000);
+  EXPECT_EQ(send({.cores = 2, .cap = 5})[kLeast], 1000);
   EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
 }
 
 TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
-  auto counts = send({.cores = 2, .cap = 0.9});
-  EXPECT_GT(counts[kNone], 300);
+  auto counts = send({.cores = 2, .cap = 0.8});
+  EXPECT_GT(counts[kLeast], 300);
   EXPECT_GT(counts[kQuick], 300);
 }
 

@@ -13,6 +13,7 @@ constexpr size_t kPagesInStep = 2048;  // for which a move may have to wait
 constexpr size_t kMaxPagesInSample = 512;
 constexpr size_t kPagesForEachSample = 256;
 constexpr size_t kMinChangedWhenBusy = 8;  // of the sample
+constexpr size_t kMinFilled = 16;          // of the sample: 3%. A survey tolerates a little more
 constexpr Duration kSecondLook = 1s;
 
 enum class Found : uint8_t { kNotRead, kSame, kChanged };
@@ -112,6 +113,26 @@ class BackgroundHasher {
       tracker_.dirty_bytes_per_second = rate * guest_.bytes() / sample_.size();
   }
 
+  // Hashes the pages that count as zeros again, if the last sample shows that many have been
+  // filled. Returns whether it has. A guest fills its memory only once, and its drain would
+  // otherwise have to begin with this.
+  Task<bool> hash_filled_pages() {
+    Semaphore::Permit lock = co_await guest_.lock();
+    const auto counts_as_zero = [&](PageNumber page) {
+      return guest_.table().tag(page) == page::Tag{} && !guest_.is_stale(page);
+    };
+    size_t filled = 0;
+    for (size_t i = 0; i < sampled_tags_.size(); ++i)
+      filled += sampled_tags_[i] != page::Tag{} && counts_as_zero(sample_[i]);
+    if (guest_.retired() || filled < kMinFilled) co_return false;
+    for (PageNumber page = 0; page < guest_.pages(); ++page) {
+      if (counts_as_zero(page)) tracker_.set_stale(page);
+    }
+    lock.reset();
+    co_await take_turn(0);
+    co_return true;
+  }
+
  private:
   Task<std::vector<page::Tag>> tags_of(std::span<const PageNumber> pages) const {
     std::vector<page::Tag> tags(pages.size());
@@ -158,6 +179,9 @@ Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
     const auto count = static_cast<size_t>(kPagesReadPerSecond * to_seconds(delay));
     auto error = co_await try_await(hasher.take_turn(count));
     if (!error && !guest->retired()) error = co_await try_await(hasher.measure_dirty_rate());
+    bool is_filling = false;
+    if (!error) error = co_await try_await(hasher.hash_filled_pages(), is_filling);
+    if (is_filling) delay = kMinDelay;
     if (error && !guest->vmm().is_alive()) break;  // the agent deals with that
     co_await guest->wait_until_retired(now() + delay);
   }

@@ -132,6 +132,21 @@ TEST(Survey, DoesNotTakeAGuestThatHasFilledItsMemoryForAWriter) {
   guest.local->retire();
 }
 
+TEST(Survey, FindsFilledMemoryHashedAlready) {
+  constexpr PageNumber kHalf = kPages / 2;
+  const Surveyed guest(pages_from(1, kHalf) + zero_pages(kHalf));
+  const page::DigestTable& table = guest.local->table();
+  const page::Tag overwritten = table.tag(kHalf - 1);
+  guest.write(kHalf - 1, pages_from(100'000, kHalf + 1));
+  guest.local->note_running();
+  run_until([&] { return table.tag(kPages - 1) != page::Tag{} && guest.local->stale().none(); });
+  EXPECT_EQ(table.tag(kHalf - 1), overwritten) << "the slow circle has not come that far";
+  guest.process().pages_read = 0;
+  EXPECT_EQ(guest.describe().nonzero_pages(), kPages);
+  EXPECT_LT(guest.process().pages_read, kHalf);
+  guest.local->retire();
+}
+
 TEST(Survey, DoesNotLendPagesThatAreGone) {
   const Surveyed guest(pages_from(1, kPages));
   proto::Survey request;

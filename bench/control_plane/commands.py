@@ -33,14 +33,17 @@ def main() -> None:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(root, stack)
         command = [BIN / "bench-simulated-racks", "certs", cluster.ip, "40"]
-        if cluster.start("racks", *command, stdout=subprocess.PIPE).stdout.readline() != "ready\n":
+        racks = cluster.start("racks", *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if racks.stdout.readline() != "ready\n":
             raise SystemExit((root / "racks.log").read_text())
-        cluster.wait_until_live(40 * 32)
+        cluster.wait_until_listed(40 * 32)
 
         def seconds(words: str) -> str:
             start = time.monotonic()
             client = [str(BIN / "gangway"), "--config", "client.toml", *words.split()]
-            subprocess.run(client, cwd=root, stdout=subprocess.DEVNULL, check=True)
+            done = subprocess.run(client, cwd=root, capture_output=True, text=True)
+            if done.returncode not in (0, 3):  # a roll would stop at a silent host
+                raise SystemExit(done.stderr)
             return f"{time.monotonic() - start:.2f}"
 
         roll = cluster.gangway("roll", "r001", "r002", "r003", "--run", "true", "--cap", "400Gbps")

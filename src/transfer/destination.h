@@ -3,6 +3,7 @@
 #include "dedup/dedup_session.h"
 #include "proto/move.pb.h"
 #include "transfer/page_keeper.h"
+#include "transfer/saving_estimate.h"
 
 namespace gangway::transfer {
 
@@ -17,6 +18,7 @@ struct Destination {
   const net::ConnectionPtr source;
   const std::string label;  // for logs
   const std::shared_ptr<const void> receiving = session->receiving();
+  SavingEstimate savings = {};
   bool stopped = false;
   Puller puller = nullptr;  // only for a source that is no PageSender
 

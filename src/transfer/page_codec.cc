@@ -30,15 +30,13 @@ std::optional<Buffer> read_bases(const page::HashedMemory& sink, const proto::Si
   return bases;
 }
 
-// The pages are compressed once more, so that what the vault stores depends on no base.
 PulledPages decode_similar(const OfferRequest& offer, const IndexList& which,
                            const proto::SimilarPages& layout, const Buffer& payload,
                            const Buffer& bases) {
   auto pages = dedup::VerifiedPages::verify(
       page::decode_similar(layout, which.size(), payload.span(), bases.span()), which,
       offer.fingerprints, offer.fingerprinter);
-  pages.packed = page::compress(pages.bytes, page::Effort::kCore);
-  const PulledSize size{payload.size() + layout.ByteSizeLong(), pages.packed.size()};
+  const PulledSize size{.wire_bytes = payload.size() + layout.ByteSizeLong(), .is_similar = true};
   return {std::move(pages), size};
 }
 

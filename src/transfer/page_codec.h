@@ -27,7 +27,8 @@ struct OfferRequest {
 
 struct PulledSize {
   size_t wire_bytes = 0;
-  size_t plain_bytes = 0;  // if they came as SimilarPages: what plain compression leaves of them
+  bool is_similar = false;
+  size_t plain_bytes = 0;  // if so: what plain compression leaves of them
 };
 
 // Pages as they came from the source.

@@ -43,11 +43,18 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
   // way can then still be decoded, and need not cross the core again. The loss may first show while
   // a reply is being decoded.
   const bool within_rack = destination.is_within_rack();
+  // An image needs those pages compressed without their bases anyway.
+  const bool measures = reply.body.has_similar() && (destination.keeper->image() != nullptr ||
+                                                     destination.savings.should_measure());
   PulledFrame pulled;
   const auto decode_and_write = [&](bool from_keeper) {
     DecodedPull decoded = decode_pages(memory, offer, which, reply, shared_bases);
     if (!from_keeper && sink.has_failed()) return false;
     for (PulledPages& part : decoded.parts) {
+      if (part.size.is_similar && measures) {
+        part.pages.packed = page::compress(part.pages.bytes, page::Effort::kCore);
+        part.size.plain_bytes = part.pages.packed.size();
+      }
       pulled.parts.emplace_back(
           PagePlacer(destination, offer)
               .write(std::move(part.pages), within_rack ? Origin::kRack : origin),
@@ -69,6 +76,15 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
         page::copy_page(stored.at(pages[i]), page::page_at(into, i));
     };
     co_await compute().run([&] { decode_and_write(true); }, offer.priority);
+  }
+  for (auto& [written, size] : pulled.parts) {
+    if (!size.is_similar) continue;
+    if (measures) {
+      destination.savings.note(size.wire_bytes, size.plain_bytes);
+    } else {
+      size.plain_bytes = std::min(destination.savings.plain_bytes_for(size.wire_bytes),
+                                  written.numbers.size() * kPageSize);
+    }
   }
   co_return pulled;
 }

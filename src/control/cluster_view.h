@@ -46,6 +46,7 @@ class ClusterView {
   // For all drains together: see Reserves::moves_a_second().
   double moves_a_second = 1;
   Time next_order{};
+  mutable Time next_plan{};  // of any drain or dry run
 
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 

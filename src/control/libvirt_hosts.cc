@@ -29,8 +29,7 @@ Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
       if (has(questions[rack].hosts(), answer.host())) answers.push_back(std::move(answer));
     }
   };
-  co_await racks_.ask_each<proto::LibvirtAnswers>("asking the libvirts", questions,
-                                                  timeout + kLeaderDelay, take);
+  co_await racks_.ask_each<proto::LibvirtAnswers>("", questions, timeout + kLeaderDelay, take);
   co_return answers;
 }
 

@@ -186,9 +186,6 @@ Task<Plan> checked_plan(ClusterView& cluster, const Survey& survey, PlanRequest 
                         Time deadline) {
   HostChecks& checks = survey.hosts();
   for (;;) {
-    std::erase_if(request.waiting, [&](const PlanRequest::Waiting& waiting) {
-      return cluster.records.guest(waiting.guest) == nullptr;
-    });
     const uint64_t news = checks.news();
     Plan plan = co_await make_plan(cluster, survey, request);
     check_hosts(plan, checks);

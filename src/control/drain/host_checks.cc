@@ -51,6 +51,7 @@ const proto::GuestDefinition* HostChecks::domain_named(const std::string& guest)
 HostChecks::Fit HostChecks::fit_of(const proto::GuestDefinition& domain,
                                    const std::vector<std::string>& hosts) {
   const NeedAnswers::Needs& needs = answers_.of(domain);
+  const NeedAnswers::Needs telling = answers_.telling(domain);
   news_in_plan_ = news_;
   Fit fit;
   std::vector<std::string> ailing;  // they gave no list of their domains, and are a last resort
@@ -60,7 +61,7 @@ HostChecks::Fit HostChecks::fit_of(const proto::GuestDefinition& domain,
     if (!cluster_.records.has_libvirt(host)) {
       fit.unable.push_back(host);
       by_reason["has no libvirt_uri in its configuration"].push_back(host);
-    } else if (const std::string* reason = answers_.refusal(domain, host)) {
+    } else if (const std::string* reason = answers_.refusal(domain, telling, host)) {
       fit.unable.push_back(host);
       by_reason[*reason].push_back(host);
     } else if (needs.empty() || !cluster_.racks.live(host) || value_at(hosts_, host).is_late ||
@@ -96,7 +97,7 @@ void HostChecks::begin_plan(std::vector<std::string> hosts) {
 
 void HostChecks::note_placed(const std::string& guest, const std::string& name) {
   const proto::GuestDefinition* domain = domain_named(guest);
-  if (domain == nullptr || answers_.refusal(*domain, name) != nullptr) return;
+  if (domain == nullptr || answers_.refusal(*domain, answers_.of(*domain), name) != nullptr) return;
   for (Need* need : answers_.of(*domain)) {
     if (need->met.contains(name) || !hosts_[name].in_planned.insert(need).second) continue;
     hosts_[name].planned.push_back(need);
@@ -108,10 +109,12 @@ void HostChecks::note_unplaced(const std::string& guest) {
   const proto::GuestDefinition* domain = domain_named(guest);
   if (domain == nullptr || answers_.of(*domain).empty()) return;
   const NeedAnswers::Needs& needs = answers_.of(*domain);
+  const NeedAnswers::Needs telling = answers_.telling(*domain);
   for (Need* need : needs) {
     if (!repeated_.insert(need).second || others_queued_ >= kMaxOthers) continue;
     for (const std::string& host : need->doubted()) {
-      if (answers_.refusal(*domain, host) == nullptr) enqueue(host, need, Purpose::kInDoubt);
+      if (answers_.refusal(*domain, telling, host) == nullptr)
+        enqueue(host, need, Purpose::kInDoubt);
     }
     if (!is_repeating_) continue;
     for (const auto& [host, reason] : need->unmet) enqueue(host, need, Purpose::kAgain);

@@ -67,9 +67,24 @@ void NeedAnswers::rule_out(const proto::GuestDefinition& guest, const std::strin
   domains_[guest.name()].ruled_out[host] = std::move(reason);
 }
 
-const std::string* NeedAnswers::refusal(const proto::GuestDefinition& guest,
+NeedAnswers::Needs NeedAnswers::telling(const proto::GuestDefinition& guest) {
+  Needs needs = of(guest), kept;
+  std::ranges::stable_sort(needs, std::greater(), &Need::domains);
+  for (Need* need : needs) {
+    const bool is_mostly_unasked = 2 * need->unmet.size() < need->doubted().size();
+    const auto is_accounted_for = [&](const auto& refusal) {
+      return (is_mostly_unasked && need->doubted().contains(refusal.first)) ||
+             std::ranges::any_of(kept,
+                                 [&](Need* other) { return other->unmet.contains(refusal.first); });
+    };
+    if (!std::ranges::all_of(need->unmet, is_accounted_for)) kept.push_back(need);
+  }
+  return kept;
+}
+
+const std::string* NeedAnswers::refusal(const proto::GuestDefinition& guest, const Needs& needs,
                                         const std::string& host) {
-  for (const Need* need : of(guest)) {
+  for (const Need* need : needs) {
     if (const auto found = need->unmet.find(host); found != need->unmet.end())
       return &found->second;
   }
@@ -81,9 +96,9 @@ NeedAnswers::Key NeedAnswers::key_of(const proto::GuestDefinition& guest) {
   const Needs& needs = of(guest);
   const Domain& domain = domains_[guest.name()];
   if (needs.empty() || !domain.ruled_out.empty()) return {&domain};
-  Key key;
+  const Needs refused = telling(guest);
+  Key key(refused.begin(), refused.end());
   for (const Need* need : needs) {
-    if (!need->unmet.empty()) key.push_back(need);
     if (!need->doubted().empty()) key.push_back(need->family);
   }
   return key;

@@ -41,8 +41,13 @@ class NeedAnswers {
   // For a reason that no need shows.
   void rule_out(const proto::GuestDefinition& guest, const std::string& host, std::string reason);
 
-  // Why the host cannot run the domain. Null if it has given no reason.
-  const std::string* refusal(const proto::GuestDefinition& guest, const std::string& host);
+  // The few of a domain's needs that account for all hosts that refuse it and are not in doubt.
+  // They are shared ones where possible, and account for the hosts in doubt too once those have
+  // been asked.
+  Needs telling(const proto::GuestDefinition& guest);
+  // Why the host cannot run the domain, by some of its needs. Null if it has given no reason.
+  const std::string* refusal(const proto::GuestDefinition& guest, const Needs& needs,
+                             const std::string& host);
   // Domains with equal keys are refused, and are in doubt, on the same hosts for the same reasons.
   using Key = std::vector<const void*>;
   Key key_of(const proto::GuestDefinition& guest);

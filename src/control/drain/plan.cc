@@ -12,6 +12,7 @@ namespace {
 using placement::kNowhere;
 using placement::Problem;
 
+constexpr size_t kAmpleHosts = 256;
 constexpr double kMinHostSpeed = 10e6;  // bytes a second; a host that says less is not believed
 
 // Translates from the cluster to a Problem, and from its Placement back.
@@ -30,6 +31,18 @@ class Planner {
   }
 
   const Problem& problem() const { return problem_; }
+
+  // Whether most hosts cannot run some guest, and so few can that they might slow the drain.
+  bool is_short_of_hosts() const {
+    return std::ranges::any_of(fits_,
+                               [&](const auto& entry) {
+                                 const size_t able = permitted_.size() -
+                                                     entry.second.unable.size() -
+                                                     entry.second.unsure.size();
+                                 return able < std::min(kAmpleHosts, permitted_.size() / 2);
+                               }) &&
+           drain_.routes().empty();
+  }
 
   Plan interpret(const placement::Placement& placement) {
     Plan plan{.permitted = permitted_};
@@ -106,7 +119,7 @@ class Planner {
     problem_.racks.push_back({.bytes_per_second = caps_.back() / 8.0 / drains,
                               .held = {survey_.held(name).begin(), survey_.held(name).end()}});
     problem_.racks.back().is_preferred = has(drain_.prefer(), name);
-    if (!drain_.to().empty() && !has(drain_.to(), name)) return;
+    if (!survey_.racks().has(drain_, name)) return;
 
     const auto staying = [&](const std::string& host) {
       return !will_be_cordoned(cluster_.records, drain_, host);
@@ -363,10 +376,27 @@ void check_hosts(const Plan& plan, HostChecks& checks) {
   }
 }
 
+// Widens the shortlist of racks until every guest has a place, or no rack is left.
+static Task<Plan> place_guests(const ClusterView& cluster, const Survey& survey,
+                               PlanRequest request) {
+  for (;;) {
+    // The problem is made on the loop. Drains take turns, and leave as much time for all else.
+    while (now() < cluster.next_plan) co_await sleep(cluster.next_plan - now());
+    const auto has_gone = [&](auto& each) { return cluster.records.guest(each.guest) == nullptr; };
+    std::erase_if(request.waiting, has_gone);
+    std::erase_if(request.underway, has_gone);
+    const Time began = now();
+    Planner planner(cluster, survey, request);
+    cluster.next_plan = now() + (now() - began);
+    if (planner.is_short_of_hosts() && survey.racks().widen()) continue;
+    const auto placed = co_await compute().run([&] { return placement::place(planner.problem()); });
+    if (!placed.unplaced.empty() && survey.racks().widen()) continue;
+    co_return co_await compute().run([&] { return planner.interpret(placed); });
+  }
+}
+
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {
-  Planner planner(cluster, survey, request);
-  Plan plan = co_await compute().run(
-      [&] { return planner.interpret(placement::place(planner.problem())); });
+  Plan plan = co_await place_guests(cluster, survey, request);
   HostLoad load;
   for (const Plan::Step& step : plan.steps) {
     const api::PlannedMove& move = step.move;

@@ -47,8 +47,8 @@ struct Plan {
   std::vector<std::string> permitted;  // the hosts that it could have used
 };
 
-// Builds a placement problem from the cluster's current state, and solves it off the loop. Every
-// guest in the request must exist.
+// Builds a placement problem from the cluster's current state, and solves it off the loop. It
+// leaves out the guests that have gone.
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request);
 
 // Has the plan's destinations asked whether they could run their domains.

@@ -145,7 +145,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
 std::vector<std::string> Survey::racks_worth_asking(const proto::DrainRecord& drain) const {
   std::vector<std::pair<uint64_t, std::string>> rooms;
   for (const auto& [rack, hosts] : cluster_.records.racks()) {
-    if (!drain.to().empty() && !has(drain.to(), rack)) continue;
+    if (!racks_.has(drain, rack)) continue;
     uint64_t room = 0;
     uint32_t residents = 0;
     for (const auto& host : hosts) {

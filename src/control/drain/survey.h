@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/drain/host_checks.h"
+#include "control/drain/shortlist.h"
 #include "placement/sampling.h"
 
 namespace gangway::control {
@@ -16,6 +17,7 @@ class Survey {
   Survey(const Survey&) = delete;
   ~Survey() { hosts_->close(); }
 
+  Shortlist& racks() const { return racks_; }
   HostChecks& hosts() const { return *hosts_; }  // which could run the drain's domains
 
   // Samples these guests, then asks the racks that they may enter which samples they have. Whoever
@@ -54,6 +56,7 @@ class Survey {
   std::vector<Sample> most_common_samples(size_t max) const;
 
   ClusterView& cluster_;
+  mutable Shortlist racks_{cluster_};
   const std::shared_ptr<HostChecks> hosts_ = std::make_shared<HostChecks>(cluster_);
   placement::Sampling sampling_;
   bool awaits_hashing_ = false;  // until the take() that needed it ends

@@ -38,6 +38,9 @@ def test_a_host_that_cannot_be_asked_is_safe_only_while_it_is_off(lab):
     wait_for(lambda: verdicts(lab) == {True})
 
     fleet.cut_power(HOST)
+    lab.gangway("host", "confirm-off", HOST)
+    assert verdicts(lab) == {False}
+    lab.gangway("host", "confirm-off", HOST, "--stays-off")
     wait_for(lambda: verdicts(lab) == {True})
     lab.command("strike", "kill", HOST)
     lab.command("undo", "power-loss")  # libvirt starts the domain, and the daemon stays down

@@ -13,9 +13,14 @@ from run import BIN, Cluster
 RACKS = " ".join(f"r{i:03}" for i in range(1, 41))
 QUESTIONS = [
     "vm list",
+    "vm list --json",
     "vm list --rack r007",
     "vm show r007-h07-g07",
     "host list",
+    "rack list",
+    "drains list",
+    "events",
+    "status",
     "vm move r007-h07-g07 --to r020 --dry-run",
     "uncordon r001 --return --dry-run",
     f"roll {RACKS} --run true --dry-run",
@@ -32,11 +37,7 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = Cluster(root, stack)
-        command = [BIN / "bench-simulated-racks", "certs", cluster.ip, "40"]
-        racks = cluster.start("racks", *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        if racks.stdout.readline() != "ready\n":
-            raise SystemExit((root / "racks.log").read_text())
-        cluster.wait_until_listed(40 * 32)
+        cluster.start_racks(40)
 
         def seconds(words: str) -> str:
             start = time.monotonic()

@@ -24,7 +24,7 @@ from pathlib import Path
 
 BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).parents[2] / "build/bin"))
 CONTROL = {f"control-{i}": i for i in (1, 2, 3)}
-STEPS = ["idle", "lists", "one", "many", "failover"]
+STEPS = ["idle", "one", "many", "failover"]
 
 
 def tls(name):
@@ -79,6 +79,13 @@ class Cluster:
     def start_daemon(self, name, *role):
         log = "-".join([name, *role])
         return self.start(log, BIN / "gangwayd", *role, "--config", f"{name}.toml")
+
+    def start_racks(self, count, pods=1):
+        command = [BIN / "bench-simulated-racks", "certs", self.ip, str(count), str(pods)]
+        self.racks = self.start("racks", *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if self.racks.stdout.readline() != "ready\n":
+            raise SystemExit((self.root / "racks.log").read_text())
+        self.wait_until_listed(32 * count)
 
     @staticmethod
     def kill(process):
@@ -163,16 +170,6 @@ def drain(cluster, groups, cap):
         )
 
 
-def time_lists(cluster):
-    for command in ("vm list", "host list", "rack list", "status", "drains list", "events"):
-        times = []
-        for form in ([], ["--json"]):
-            start = time.monotonic()
-            cluster.run(*command.split(), *form)
-            times.append(time.monotonic() - start)
-        print(f"{command}: {times[0]:.2f} s; as JSON {times[1]:.2f} s", flush=True)
-
-
 def fail_over(cluster, racks, cap, hosts):
     start = time.monotonic()
     name = cluster.gangway("drain", *racks, "--cap", cap, "--detach")["id"]
@@ -181,7 +178,9 @@ def fail_over(cluster, racks, cap, hosts):
     cluster.kill(cluster.daemons[leader])
     killed = time.monotonic()
     cluster.wait_until_listed(hosts)
-    print(f"failover: all domains known to a new coordinator after {time.monotonic() - killed:.2f} s")
+    print(
+        f"failover: all domains known to a new coordinator after {time.monotonic() - killed:.2f} s"
+    )
     cluster.gangway("drains", "watch", name)
     print(f"drain {len(racks)} racks with that failover: {time.monotonic() - start:.2f} s")
 
@@ -202,17 +201,10 @@ def main():
         root.mkdir(exist_ok=True)
         cluster = Cluster(root, stack)
         with cluster.measuring(f"register {hosts} hosts with {20 * hosts} domains"):
-            command = [BIN / "bench-simulated-racks", "certs", cluster.ip, str(options.racks)]
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            cluster.racks = cluster.start("racks", *command, str(options.pods), **pipes)
-            if cluster.racks.stdout.readline() != "ready\n":
-                raise SystemExit((root / "racks.log").read_text())
-            cluster.wait_until_listed(hosts)
+            cluster.start_racks(options.racks, options.pods)
         if "idle" in options.steps:
             with cluster.measuring("idle"):
                 time.sleep(10)
-        if "lists" in options.steps:
-            time_lists(cluster)
         pairs = [racks[i : i + 2] for i in range(0, options.racks // 10 - 1, 2)]
         if "one" in options.steps:
             drain(cluster, pairs[:1], options.cap)

@@ -62,6 +62,63 @@ Json values_of(const Message& message, const Field* field) {
   return values;
 }
 
+void read_fields(const Json& object, Message& message);
+
+// The inverse of value_of().
+void read_value(const Json& value, Message& message, const Field* field) {
+  const Reflection* reflection = message.GetReflection();
+  const auto put = [&](auto single, auto repeated, auto content) {
+    (reflection->*(field->is_repeated() ? repeated : single))(&message, field, std::move(content));
+  };
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_BOOL:
+      return put(&Reflection::SetBool, &Reflection::AddBool, value.get<bool>());
+    case Field::CPPTYPE_INT32:
+      return put(&Reflection::SetInt32, &Reflection::AddInt32, value.get<int32_t>());
+    case Field::CPPTYPE_UINT32:
+      return put(&Reflection::SetUInt32, &Reflection::AddUInt32, value.get<uint32_t>());
+    case Field::CPPTYPE_INT64:
+      return put(&Reflection::SetInt64, &Reflection::AddInt64, value.get<int64_t>());
+    case Field::CPPTYPE_UINT64:
+      return put(
+          &Reflection::SetUInt64, &Reflection::AddUInt64,
+          (value.is_string() ? Json::parse(value.get<std::string>()) : value).get<uint64_t>());
+    case Field::CPPTYPE_FLOAT:
+      return put(&Reflection::SetFloat, &Reflection::AddFloat, value.get<float>());
+    case Field::CPPTYPE_DOUBLE:
+      return put(&Reflection::SetDouble, &Reflection::AddDouble, value.get<double>());
+    case Field::CPPTYPE_ENUM:
+      if (const auto* known = field->enum_type()->FindValueByName(value.get<std::string>()))
+        put(&Reflection::SetEnum, &Reflection::AddEnum, known);
+      return;
+    case Field::CPPTYPE_STRING: {
+      std::string text = value.get<std::string>();
+      if (field->type() == Field::TYPE_BYTES) absl::Base64Unescape(std::string(text), &text);
+      return put(&Reflection::SetString, &Reflection::AddString, std::move(text));
+    }
+    case Field::CPPTYPE_MESSAGE:
+      return read_fields(value, field->is_repeated()
+                                    ? *reflection->AddMessage(&message, field)
+                                    : *reflection->MutableMessage(&message, field));
+  }
+}
+
+void read_fields(const Json& object, Message& message) {
+  for (const auto& [name, value] : object.get_ref<const Json::object_t&>()) {
+    const Field* field = message.GetDescriptor()->FindFieldByName(name);
+    if (field == nullptr || value.is_null()) continue;
+    if (field->is_map()) {
+      for (const auto& [key, each] : value.get_ref<const Json::object_t&>())
+        read_value({{"key", key}, {"value", each}}, message, field);
+    } else if (field->is_repeated()) {
+      for (const Json& each : value.get_ref<const Json::array_t&>())
+        read_value(each, message, field);
+    } else {
+      read_value(value, message, field);
+    }
+  }
+}
+
 }  // namespace
 
 Json to_json(const Message& message) {
@@ -85,15 +142,23 @@ std::string print_json(const Json& json, int indent) {
 }
 
 void parse_json(std::string_view text, Message& message, UnknownFields unknown) {
+  const auto failure = [&](std::string_view why) {
+    return Error(Error::kInvalid, "reading JSON as a {}: {:.300}", message.GetDescriptor()->name(),
+                 why);
+  };
+  if (unknown == UnknownFields::kIgnore) {
+    try {
+      message.Clear();
+      return read_fields(Json::parse(text), message);
+    } catch (const Json::exception& error) {
+      throw failure(error.what());
+    }
+  }
   google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = unknown == UnknownFields::kIgnore;
   options.case_insensitive_enum_parsing = true;
   const auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
-  if (!status.ok()) {
-    throw Error(Error::kInvalid, "reading JSON as a {}: {:.300}", message.GetDescriptor()->name(),
-                status.message().ToString());
-  }
+  if (!status.ok()) throw failure(status.message().ToString());
 }
 
 }  // namespace gangway

@@ -16,6 +16,8 @@ Json to_json(const google::protobuf::Message& message);
 // Never throws: bytes that are not UTF-8, as a peer's error text may hold, are replaced.
 std::string print_json(const Json& json, int indent = -1);
 
+// kIgnore is for what to_json() has written, in any release. It takes no other spelling, and is
+// several times as fast as the library.
 enum class UnknownFields { kRefuse, kIgnore };
 // Throws Error::kInvalid.
 void parse_json(std::string_view text, google::protobuf::Message& message, UnknownFields unknown);

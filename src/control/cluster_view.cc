@@ -83,14 +83,18 @@ double ClusterView::free_disk(const std::string& host) const {
 // A vault's writer takes the next hosts by name, and passes over those that fail or are slow.
 std::vector<std::string> ClusterView::mirrors_of(const std::string& host, uint32_t copies) const {
   const Names& rack = records.hosts_in(records.rack_of(host));
-  std::vector<std::string> mirrors(rack.upper_bound(host), rack.end());
-  mirrors.insert(mirrors.end(), rack.begin(), rack.lower_bound(host));
-  std::erase_if(mirrors, [&](const std::string& other) { return !takes_guests(other); });
-  std::ranges::stable_partition(mirrors, [&](const auto& other) { return !racks.is_slow(other); });
-  std::ranges::stable_partition(mirrors, [&](const std::string& other) {
-    return racks.health(other).disk_free >= kFullDisk;
-  });
-  mirrors.resize(std::min<size_t>(mirrors.size(), std::max(copies, 1U) - 1));
+  const size_t wanted = std::max(copies, 1U) - 1;
+  std::array<std::vector<std::string>, 4> by_rank;
+  auto next = rack.upper_bound(host);
+  for (size_t tried = 1; tried < rack.size() && by_rank[0].size() < wanted; ++tried, ++next) {
+    if (next == rack.end()) next = rack.begin();
+    if (!takes_guests(*next)) continue;
+    by_rank[2 * (racks.health(*next).disk_free < kFullDisk) + racks.is_slow(*next)].push_back(
+        *next);
+  }
+  std::vector<std::string> mirrors;
+  for (const auto& some : by_rank) mirrors.insert(mirrors.end(), some.begin(), some.end());
+  mirrors.resize(std::min(mirrors.size(), wanted));
   return mirrors;
 }
 

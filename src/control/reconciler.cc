@@ -33,9 +33,10 @@ Task<> Reconciler::serve() {
     co_await term.wait_for_wake(kTick);
     changes = cluster.records.take_changes();
   }
-  cluster.records.follow(nullptr);
   cluster.racks.close();
   term.stepped.notify();
+  co_await cluster.inventory.clear();
+  cluster.records.follow(nullptr);
 }
 
 void Reconciler::step(Changes changes) {

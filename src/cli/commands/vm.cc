@@ -100,7 +100,7 @@ void list(Invocation& invocation, const Options& options) {
     query += fmt::format("{}{}={}", query.empty() ? '?' : '&', filter, value);
   }
   const auto list = invocation.client().call<api::AllVms>("GET /v1/vms" + query);
-  invocation.show(invocation.json ? to_json(list)["vms"] : Json(), describe_vms(list));
+  invocation.show(invocation.json ? std::move(to_json(list)["vms"]) : Json(), describe_vms(list));
   if (list.silent_hosts().empty()) return;
   fmt::print(stderr, "Silent hosts, whose guests may be missing here or out of date: {}.\n",
              joined(list.silent_hosts()));

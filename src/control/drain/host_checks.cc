@@ -136,10 +136,11 @@ void HostChecks::rule_out(const std::string& guest, const std::string& host, std
 bool HostChecks::accepts(const std::string& guest, const std::string& host) {
   const proto::GuestDefinition* domain = domain_named(guest);
   if (domain == nullptr) return true;
-  note_placed(guest, host);
   const NeedAnswers::Needs& needs = answers_.of(*domain);
-  return !needs.empty() && ledger::why_it_must_stay(*domain).empty() &&
-         std::ranges::all_of(needs, [&](const Need* need) { return need->met.contains(host); });
+  if (std::ranges::all_of(needs, [&](const Need* need) { return need->met.contains(host); }))
+    return !needs.empty() && ledger::why_it_must_stay(*domain).empty();
+  note_placed(guest, host);
+  return false;
 }
 
 bool HostChecks::may_start(const std::string& guest, const std::string& host) {

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kLookTimeout = 2s;    // an administrator is waiting
 constexpr Duration kFetchTimeout = 10s;  // a daemon that has just started describes every domain
 constexpr Duration kLeaderDelay = 8s;    // a leader holds an answer until its uplink has room
-constexpr Duration kLoadTimeout = 5s;
+constexpr Duration kLongestLoad = 30s;
 constexpr Duration kRecheckInterval = 2s;  // by then the leader has reported a list's digest
 
 // A host may change its digest as often as it likes. So its fetches are at least this far apart,
@@ -18,6 +18,8 @@ constexpr Duration kMinGap = 250ms;
 constexpr double kShareOfCap = 0.01;
 constexpr double kMaxBytesPerSecond = 1e6;
 constexpr int kFetchesInRack = 4;
+// Their answers arrive together, and the election's heartbeat waits behind them.
+constexpr int kFetchesInStep = 64;
 
 }  // namespace
 
@@ -95,25 +97,29 @@ void Inventory::step(const Changes& changes) {
   for (const std::string& host : changes.hosts) follow_host(host);
   for (const std::string& host : racks_.take_new_inventories()) due_[host] = now();
   index_.step(changes.guests);
+  int fetches = 0;
   std::erase_if(due_, [&](const auto& entry) {
     const std::string& name = entry.first;
+    if (fetches == kFetchesInStep) return false;
     if (!racks_.live(name) || !records_.has_libvirt(name)) return true;
     if (now() < std::max(entry.second, hosts_[name].not_before)) return false;
     if (!is_outdated(name)) return true;
     const std::string& rack = records_.rack_of(name);
     if (fetching_[rack] == kFetchesInRack) return false;
     ++fetching_[rack];
+    ++fetches;
     hosts_[name].not_before = Time::max();
     term_.start("fetching the inventory of " + name,
                 [this, name, rack] { return fetch_in_turn(name, rack); });
     return false;
   });
+  if (fetches == kFetchesInStep) load_deadline_ = std::max(load_deadline_, now() + kLookTimeout);
   const auto is_unasked = [&](auto& entry) { return hosts_[entry.first].asked == Time::min(); };
   const auto is_unheard = [&](auto& entry) {
     return entry.second.record.has_libvirt() && !racks_.live(entry.first);
   };
   is_loaded_ =
-      is_loaded_ || now() >= began_ + kLoadTimeout ||
+      is_loaded_ || now() >= std::min(load_deadline_, began_ + kLongestLoad) ||
       (std::ranges::none_of(due_, is_unasked) &&
        (racks_.all_polled() || std::ranges::none_of(records_.ledger.hosts.all(), is_unheard)));
 }
@@ -146,6 +152,18 @@ void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveR
         end == move.destination() && !index_.of(end).contains(uuid) && !fencing_.is_known_off(end);
     if (!is_new || (runs_it && !has_arrived)) continue;
     index_.set(end, uuid, runs_it ? running_on(end, verdict.definition()) : nullptr);
+  }
+}
+
+Task<> Inventory::clear() {
+  std::vector<std::string> names;
+  names.reserve(hosts_.size());
+  for (const auto& [name, host] : hosts_) names.push_back(name);
+  std::ranges::sort(names);
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (i % kFetchesInStep == kFetchesInStep - 1) co_await sleep(1ms);
+    index_.replace(names[i], {});
+    set_listing(names[i], {});
   }
 }
 

@@ -19,6 +19,9 @@ class Inventory {
   // Must see each change of a domain's MoveRecord at once, since the guest's record goes with it.
   void note_verdict(const proto::MoveRecord* before, const proto::MoveRecord& move);
 
+  // At the end of a term. Freeing a fleet's lists in one go would stop the loop for seconds.
+  Task<> clear();
+
   // Fetches the host's list now, if it is live. It waits a few seconds at most.
   Task<> look_at(std::string host);
 
@@ -49,6 +52,8 @@ class Inventory {
   std::map<std::string, Names> doubled() const { return index_.doubled(); }
 
  private:
+  static constexpr Duration kLoadTimeout = 5s;
+
   struct Host {
     Listing listing;
     std::string error;
@@ -78,6 +83,7 @@ class Inventory {
   absl::node_hash_map<std::string, Names> listed_by_;  // by UUID
   Names with_fences_;
   const Time began_ = now();
+  Time load_deadline_ = began_ + kLoadTimeout;  // later if the fleet is too large for that
   bool is_loaded_ = false;
 };
 

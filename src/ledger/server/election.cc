@@ -47,10 +47,14 @@ Task<> Election::take_part() {
   }
 }
 
+// It does not wait for the cache, which lags on a busy coordinator. The next one would be no less
+// busy.
 Task<> Election::send_heartbeat(Term term) {
   etcd::Transaction transaction;
   transaction.writes[ledger_.elections.key(kHeartbeatName)] = "";
-  co_await ledger_.write(term, std::move(transaction));
+  ledger_.elections.expect(transaction, Ledger::kCoordinator, static_cast<Revision>(term));
+  const etcd::Outcome outcome = co_await ledger_.lineage.transact(std::move(transaction));
+  if (!outcome.succeeded) co_await ledger_.cache.reach(outcome.revision);
 }
 
 // Returns after the next heartbeat, or after one try to take over.

@@ -104,6 +104,29 @@ TEST_F(HostChecksTest, AHostIsRuledOutOnlyByItsOwnAnswer) {
   });
 }
 
+TEST_F(HostChecksTest, APlanLooksBeyondItsShortlistOfRacksOnlyIfItMust) {
+  test([&]() -> Task<> {
+    co_await prepare();
+    for (int rack = 0; rack < 45; ++rack) {  // these are roomier than t0 to t7
+      co_await racks_->add_rack(fmt::format("u{}", rack), 2, 8 * kDomains * kGuest,
+                                /*with_libvirt=*/true);
+      for (int i = 1; i <= 2; ++i) hosts_.push_back(fmt::format("u{}-h{:02}", rack, i));
+    }
+    co_await coordinator().catch_up();
+    co_await eventually([&] { return cluster().inventory.silent_hosts().empty(); });
+    proto::DrainRecord record;
+    record.add_places("from");
+    Shortlist shortlist(cluster());
+    const auto is_listed = [&](const auto& rack) { return shortlist.has(record, rack.first); };
+    EXPECT_EQ(std::ranges::count_if(cluster().records.racks(), is_listed), 40);
+    EXPECT_FALSE(shortlist.has(record, "t6"));
+
+    for_all([](auto& libvirt) { libvirt.lacks = "br0"; }, "t6");
+    co_await expect_all_move();
+    EXPECT_EQ(guests_in("t6"), kDomains);
+  });
+}
+
 TEST_F(HostChecksTest, TheDomainsOfAHostThatHangsGoElsewhere) {
   test([&]() -> Task<> {
     co_await prepare();

@@ -31,9 +31,10 @@ void CacheBudget::add(int64_t bytes) {
 
 void PageCache::stop() {
   if (std::exchange(stopped_, true) || !writer_) return;
-  spdlog::info("the page cache ends with {} in memory and {} on disk (drain={})",
+  spdlog::info("the page cache ends with {} in memory and {} on disk, in {} frames (drain={})",
                format_bytes(held_bytes_),
-               format_bytes(spilled_.empty() ? 0 : spilled_.back().end()), writer_->log()->gang());
+               format_bytes(spilled_.empty() ? 0 : spilled_.back().end()),
+               spilled_.size() + in_memory_.size(), writer_->log()->gang());
   writer_->stop();
   spill_due_.notify();
 }

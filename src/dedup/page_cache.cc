@@ -13,7 +13,8 @@ using vault::kBlockSize;
 // Spilling begins at this share of the limit. The rest absorbs what a disk is too slow for, and the
 // arrival of another guest. journal/page-cache.md has the measurements.
 constexpr double kSpillFrom = 0.5;
-constexpr Duration kLookEvery = 100ms;  // at the limit, and at cordons
+constexpr Duration kLookEvery = 100ms;    // at the limit, and at cordons
+constexpr Duration kKeepIdleMemory = 2s;  // after the last frame
 
 // A frame's name lies beyond the end of any log, since a spilled patch names its base's real place.
 Extent name_of(size_t number) {
@@ -23,10 +24,17 @@ size_t number_of(Extent name) { return (name.offset() - vault::kMaxLogBytes) / k
 
 }  // namespace
 
-void CacheBudget::add(int64_t bytes) {
-  held_bytes += bytes;
-  if (on_borrowed) on_borrowed(held_bytes - std::min(held_bytes, own_bytes));
-  if (bytes < 0) freed.notify();
+void CacheBudget::add(int64_t held, int64_t idle) {
+  held_bytes += held;
+  idle_bytes += idle;
+  if (on_borrowed) on_borrowed(std::max(held_bytes + idle_bytes, own_bytes) - own_bytes);
+  if (held < 0) freed.notify();
+}
+
+void PageCache::account(int64_t bytes) {
+  held_bytes_ += bytes;
+  const uint64_t idle_before = std::exchange(idle_bytes_, stopped_ ? 0 : arena_.idle_bytes());
+  budget_.add(bytes, idle_bytes_ - idle_before);
 }
 
 void PageCache::stop() {
@@ -47,8 +55,8 @@ Extent PageCache::add(Entry entry) {
     spawn("spilling the page cache",
           [self = shared_from_this()] { return self->spill_when_due(); });
   }
-  held_bytes_ += entry.packed.bytes.size();
-  budget_.add(entry.packed.bytes.size());
+  account(entry.packed.bytes.size());
+  added_at_ = now();
   in_memory_.push_back(std::move(entry));
   const Extent name = name_of(spilled_.size() + in_memory_.size() - 1);
   if (should_spill()) spill_due_.notify();
@@ -86,6 +94,7 @@ bool PageCache::should_spill() const {
 Task<> PageCache::spill_when_due() {
   while (!stopped_) {
     writer_->mirror_if_cordoned();
+    co_await give_back_idle_memory();
     if (!should_spill()) {
       co_await spill_due_.wait(now() + kLookEvery);
       continue;
@@ -96,8 +105,20 @@ Task<> PageCache::spill_when_due() {
   }
   // Giving back gigabytes takes longer than the loop can wait.
   std::deque<Entry> entries = std::exchange(in_memory_, {});
-  co_await compute().run([&] { entries.clear(); });
-  budget_.add(-static_cast<int64_t>(std::exchange(held_bytes_, 0)));
+  co_await compute().run([&] {
+    entries.clear();
+    arena_.trim_to(0);
+  });
+  account(-static_cast<int64_t>(held_bytes_));
+}
+
+Task<> PageCache::give_back_idle_memory() {
+  const uint64_t others = budget_.held_bytes + budget_.idle_bytes - idle_bytes_;
+  const uint64_t room =
+      now() < added_at_ + kKeepIdleMemory ? std::max(budget_.limit(), others) - others : 0;
+  if (idle_bytes_ <= room) co_return;
+  co_await compute().run([&] { arena_.trim_to(room); });
+  account(0);
 }
 
 Task<> PageCache::spill_oldest() {
@@ -108,8 +129,7 @@ Task<> PageCache::spill_oldest() {
   const size_t bytes = oldest.packed.bytes.size();
   spilled_.push_back(writer_->append(frame));
   in_memory_.pop_front();
-  held_bytes_ -= bytes;
-  budget_.add(-static_cast<int64_t>(bytes));
+  account(-static_cast<int64_t>(bytes));
 }
 
 // In the log a patch names its base's real place, so that the log can be read without this cache.

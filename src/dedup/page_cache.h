@@ -12,11 +12,12 @@ struct CacheBudget {
   // Is told how much the caches hold beyond `own_bytes`. Without it they hold no more.
   std::function<void(uint64_t)> on_borrowed = nullptr;
   uint64_t held_bytes = 0;
+  uint64_t idle_bytes = 0;       // which spilled frames have left, and new ones will take
   std::optional<Error> failure;  // of the latest try to spill
   CondVar freed;
 
   uint64_t limit() const { return own_bytes + (on_borrowed ? spare_bytes() : 0); }
-  void add(int64_t bytes);
+  void add(int64_t held, int64_t idle);
 };
 
 // Keeps the pages that crossed the core to this host and are in no image, until their gang ends. So
@@ -51,6 +52,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   bool has_spilled_all() const { return in_memory_.empty(); }
 
  private:
+  void account(int64_t bytes);
+  Task<> give_back_idle_memory();
   bool should_spill() const;
   Task<> spill_when_due();
   Task<> spill_oldest();
@@ -63,6 +66,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   std::vector<vault::Extent> spilled_;  // where the first frames lie in the log
   std::deque<Entry> in_memory_;         // the others
   uint64_t held_bytes_ = 0;
+  uint64_t idle_bytes_ = 0;  // as the budget knows them
+  Time added_at_;
   CondVar spill_due_;
   bool stopped_ = false;
 };

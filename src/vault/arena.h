@@ -8,8 +8,9 @@
 
 namespace gangway::vault {
 
-// Memory for many pieces that are freed in about the order in which they were made. It uses huge
-// pages, which the kernel provides ten times as fast as small ones. Any thread.
+// Memory for many pieces that are freed in about the order in which they were made. New memory is
+// costly, above all in a virtual machine. So it takes huge pages, and keeps the slabs that are
+// freed for later pieces. Any thread.
 class Arena {
  public:
   static constexpr size_t kSlabBytes = 16 * kMiB;
@@ -21,20 +22,21 @@ class Arena {
 
   Piece copy(Bytes bytes);  // at most a slab; throws Error::kNoRoom
 
- private:
-  // Slabs that are used again, so that a steady flow takes no page faults.
-  struct Spares {
-    std::mutex mutex;
-    std::vector<void*> slabs;
+  size_t idle_bytes() const;   // in slabs that no piece uses
+  void trim_to(size_t bytes);  // of those
 
-    ~Spares();
-    void* take();
-    void give_back(void* slab);
+ private:
+  class Slab;
+  struct Idle {
+    std::mutex mutex;
+    std::vector<std::shared_ptr<Slab>> slabs;
   };
 
-  const std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
+  std::shared_ptr<Slab> take_idle();  // null if there is none
+
+  const std::shared_ptr<Idle> idle_ = std::make_shared<Idle>();
   std::mutex mutex_;
-  std::shared_ptr<void> slab_;
+  std::shared_ptr<Slab> slab_;
   size_t used_ = 0;  // of that
 };
 

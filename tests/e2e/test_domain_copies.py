@@ -21,6 +21,11 @@ def test_a_start_on_the_source_is_a_boot_although_that_had_a_paused_copy(lab):
         assert lab.vms()[GUEST]["uncommitted_source"] == SOURCE
         lines = len(lab.log(GUEST))
         off = lab.command("strike", "power-loss", "r02")
+        # Others may have migrated it to the destination's neighbour, which is off too.
+        settle = f"vm settle {GUEST} --on {SOURCE}"
+        wait_for(lambda: f"run `gangway {settle}`" in lab.vms()[GUEST]["last_error"])
+        wait_for(lambda: "went down with" in lab.vms()[GUEST]["last_error"])
+        lab.gangway(*settle.split())
         assert observer.wait_until_in_one_place(False, ["shut off"], off=off)[0] == SOURCE
         observer.hosts.domain(SOURCE, GUEST).create()
         wait_for(lambda: len(lab.log(GUEST)) > lines)

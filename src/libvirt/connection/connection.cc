@@ -11,6 +11,7 @@
 #include <thread>
 #include <utility>
 
+#include "libvirt/connection/call_thread.h"
 #include "libvirt/connection/event_loop.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
@@ -66,7 +67,6 @@ struct Connection::State : std::enable_shared_from_this<State> {
   // libvirtd serves only five calls of a connection at once, so one that hangs is left behind.
   std::atomic<bool> is_clogged = false;
   std::mutex mutex;
-  std::condition_variable returned;
   std::multiset<std::string> overdue;  // under `mutex`: the UUIDs of calls that were given up
   int running = 0;  // under `mutex`: the calls that use a handle, also those given up
   std::multiset<virConnectPtr> nudged;  // under `mutex`: once for each unanswered nudge
@@ -93,6 +93,7 @@ int Connection::socket() const { return state_->socket; }
 void Connection::run(std::string_view doing, const std::string& uuid, Duration timeout,
                      std::function<void(virConnectPtr)> work) {
   struct Call {
+    std::condition_variable changed;
     bool returned = false;
     bool given_up = false;
     std::optional<Error> error;
@@ -103,7 +104,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     throw Error(Error::kUnknown, "{}: libvirtd has not answered an earlier call", doing);
   }
   const auto call = std::make_shared<Call>();
-  std::thread([state = state_, call, uuid, work = std::move(work)] {
+  start_on_call_thread([state = state_, call, uuid, work = std::move(work)](const auto& done) {
     Handle handle;
     try {
       handle = state->open();
@@ -119,17 +120,18 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     } catch (const std::exception& error) {
       call->error = Error(Error::kFailed, "{}", error.what());
     }
-    const std::lock_guard done(state->mutex);
+    done();
+    const std::lock_guard ended(state->mutex);
     if (std::exchange(call->handle, nullptr)) --state->running;
     call->returned = true;
     if (call->given_up) state->overdue.erase(state->overdue.find(uuid));
-    state->returned.notify_all();
-  }).detach();
+    call->changed.notify_one();
+  });
 
   const Time deadline = now() + timeout;
   for (Duration interval = kFirstNudgeAfter;
-       !state_->returned.wait_until(lock, std::min(deadline, now() + interval),
-                                    [&] { return call->returned; }) &&
+       !call->changed.wait_until(lock, std::min(deadline, now() + interval),
+                                 [&] { return call->returned; }) &&
        now() < deadline;
        interval = std::min(2 * interval, kMaxNudgeInterval)) {
     state_->nudge(call->handle);

@@ -16,7 +16,7 @@ namespace gangway::libvirt {
 // A connection to libvirtd whose calls end in time, whatever libvirtd does. It opens at the first
 // call, and again at the call after one that found it broken. Any thread may call.
 //
-// libvirt has no timeouts, so each call runs on a thread of its own. One that is given up may take
+// libvirt has no timeouts, so each call runs on another thread. One that is given up may take
 // effect at any later time. Until it has returned, calls about the same domain fail at once, so
 // that none overtakes it. Calls about the host count as those about one more domain. Others go on,
 // since one domain that is stuck also holds up each list of domains.

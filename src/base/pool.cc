@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/cpu_limiter.h"
+#include "base/scheduling.h"
 #include "base/starvation.h"
 
 namespace gangway {
@@ -35,13 +36,7 @@ const int nice_at_start = getpriority(PRIO_PROCESS, 0);
 // good nice value wins a thread its share, but not at once. One that asks for short turns takes the
 // core as it wakes (since Linux 6.12; earlier ones ignore that).
 void schedule_thread(int nice) {
-  struct {  // the kernel's sched_attr, which Debian 12's C library lacks
-    uint32_t size = 48, policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = 0;
-    uint32_t priority = 0;
-    uint64_t turn_ns = 0, deadline_ns = 0, period_ns = 0;
-  } manner;
+  SchedulingAttributes manner;
   setpriority(PRIO_PROCESS, gettid(), nice_at_start + nice);
   manner.nice = getpriority(PRIO_PROCESS, gettid());
   manner.turn_ns = nice <= kUrgentNice ? kShortTurn / 1ns : 0;

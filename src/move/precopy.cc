@@ -18,7 +18,7 @@ constexpr int kPollIntervalPerScanCost = 100;
 // A round that might be the last must not queue behind other moves, since the pause will not.
 constexpr size_t kMaxPagesInUrgentRound = 1024;
 // Between the rounds that are sent while a hypervisor is on its way to the pause.
-constexpr Duration kApproachInterval = 30ms;
+constexpr Duration kApproachInterval = 10ms;
 // How often a guest is looked at during such a round, since it may have stopped.
 constexpr Duration kOverdueInterval = 5ms;
 // A guest is throttled so that its move can catch up, which a move that sends nothing cannot.

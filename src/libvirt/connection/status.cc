@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <fcntl.h>
 
 #include <thread>
 
@@ -49,6 +50,15 @@ bool awaits_finish(const std::string& name) {
   return !!read_status(name).select_node(
       "domstatus[@state='paused']/job[@async='migration in'][not(@phase) or @phase='none' or "
       "@phase='prepare']");
+}
+
+// libvirtd holds a lock on this file, whose content may be left from one that has died.
+std::optional<pid_t> find_libvirtd() {
+  const File file(::open((Path(kStateDirectory) / "driver.pid").c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const bool is_held =
+      file && ::fcntl(file.descriptor(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return is_held && lock.l_pid > 0 ? std::optional(lock.l_pid) : std::nullopt;
 }
 
 guest::Process find_process(const proto::LibvirtDomain& domain) {

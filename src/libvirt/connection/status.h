@@ -27,6 +27,7 @@ bool is_arriving(const std::string& name);
 // Whether it has been prepared for a migration, and libvirt has not been told to finish that.
 bool awaits_finish(const std::string& name);
 
+std::optional<pid_t> find_libvirtd();
 guest::Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it throws Error
 bool has_process(const proto::LibvirtDomain& domain);
 

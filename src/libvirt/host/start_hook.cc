@@ -1,6 +1,5 @@
 #include "libvirt/host/start_hook.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -15,7 +14,6 @@ namespace {
 constexpr char kHook[] = "/etc/libvirt/hooks/qemu.d/gangway-move";
 // A link to it, so that libvirtd also runs it before it reads its domains.
 constexpr char kDaemonHook[] = "/etc/libvirt/hooks/daemon.d/gangway-move";
-constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
 constexpr char kScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled.
@@ -29,14 +27,8 @@ exit 1
 
 }  // namespace
 
-// libvirtd holds a lock on this file, whose content may be left from one that has died.
 void reload_libvirtd() {
-  const int file = ::open(kDriverLock, O_RDONLY | O_CLOEXEC);
-  if (file < 0) return;
-  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  const bool is_held = ::fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  ::close(file);
-  if (is_held && lock.l_pid > 0) ::kill(lock.l_pid, SIGHUP);
+  if (const std::optional<pid_t> libvirtd = find_libvirtd()) ::kill(*libvirtd, SIGHUP);
 }
 
 bool write_start_hook() {

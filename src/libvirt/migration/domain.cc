@@ -244,6 +244,7 @@ std::string Domain::resume_arrival() {
     hold_.end();
   }
   resume();
+  if (incoming_) incoming_->end_short_slices();
   arrival_.remove();
   return "";
 }

@@ -121,6 +121,7 @@ void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
                        const ImageLinks& images) {
   memory_ = &memory;
   qemu_ = qemu;
+  slices_.emplace(qemu.pid());
   proto::DomainAnswer answer;
   answer.set_cookie(job_->cookie());
   try {
@@ -162,6 +163,7 @@ void Incoming::finish() {
   job->get_ready_to_finish(*qemu_);
   ArrivalNote(notes_).write_resumable(*qemu_);
   job->finish(*performed_cookie_);
+  JobAnchor::end(uuid_);  // or the resume would take it for an earlier daemon's, and ask libvirtd
 }
 
 bool Incoming::cancel() {

@@ -7,6 +7,7 @@
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/image_links.h"
 #include "libvirt/migration/phases.h"
+#include "libvirt/migration/short_slices.h"
 #include "libvirt/qemu/domain_memory.h"
 
 namespace gangway::libvirt {
@@ -26,6 +27,7 @@ class Incoming final : public guest::Arrival {
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
   std::optional<Time> resumed_at() const override { return resumed_at_; }
+  void end_short_slices() { slices_.reset(); }
   void note_resumed() { resumed_at_ = now(); }
 
   void finish();  // makes it an ordinary paused domain
@@ -56,6 +58,7 @@ class Incoming final : public guest::Arrival {
   std::string answer_;
   std::optional<DestinationDisks> disks_;
   Path tpm_;
+  std::optional<ShortSlices> slices_;
   std::optional<Time> resumed_at_;
   std::optional<guest::Process> qemu_;
   const DomainMemory* memory_ = nullptr;         // with the last

@@ -159,6 +159,7 @@ std::optional<Duration> Outgoing::quiet_stop() {
     drop_job(job, name_);
     return Duration();  // QEMU waited for its I/O when it stopped it
   }
+  const ShortSlices slices(memory_.process().pid());
   hold_.begin_quiet_stop();
   const Time began = now();
   job->suspend();
@@ -181,8 +182,9 @@ void Outgoing::get_ready() {
     return;
   }
   try {
-    if (begun->saver().read_ahead(/*is_suspended=*/!begun->was_running_at_begin()))
-      return begun->saver().narrow(memory_.process(), has_small_state(offered_xml_));
+    if (begun->saver().read_ahead(memory_.process(), has_small_state(offered_xml_),
+                                  /*is_suspended=*/!begun->was_running_at_begin()))
+      return;
   } catch (const Error& error) {
     throw explain(*begun, error);
   }
@@ -275,6 +277,7 @@ std::optional<Time> Outgoing::approach_pause(Time deadline) {
     next_look_at_disks_ = now() + kBetweenLooksAtDisks;
   }
   if (!is_approaching_.exchange(true)) {
+    if (const std::lock_guard lock(mutex_); attempt_) slices_.emplace(memory_.process().pid());
     if (is_late) current->allow_stop();
     const bool is_running = current->check();
     current->allow_stop();
@@ -367,6 +370,7 @@ void Outgoing::abandon() {
   const std::lock_guard lock(mutex_);
   read_only_.remove();
   open_latch();
+  slices_.reset();
   if (const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr)) {
     last->end_watch();
     last->saver().interrupt();
@@ -388,6 +392,7 @@ void Outgoing::cancel() {
   }
   if (attempt_->has_stopped_early()) starts_late_ = true;
   attempt_.reset();
+  slices_.reset();
   is_approaching_ = false;
 }
 

@@ -8,6 +8,7 @@
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/read_only_mounts.h"
 #include "libvirt/migration/resume_latch.h"
+#include "libvirt/migration/short_slices.h"
 #include "libvirt/qemu/domain_memory.h"
 #include "libvirt/qemu/throttle.h"
 
@@ -104,6 +105,7 @@ class Outgoing final : public guest::Departure {
   std::mutex beginning_;  // keeps that job from making a move's Begin fail
   std::mutex mutex_;      // for the rest
   std::shared_ptr<Attempt> attempt_;
+  std::optional<ShortSlices> slices_;  // from the approach to the end of the attempt
   bool is_latch_in_doubt_ = false;
   std::string latch_refusal_;
   Time latch_refused_until_;

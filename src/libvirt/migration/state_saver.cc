@@ -11,8 +11,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
-constexpr uint64_t kBytesOfZeroPage = 9;  // in the stream
+constexpr Duration kDowntimeLimit = 1ms;     // the least that libvirt takes
+constexpr uint64_t kBytesOfZeroPage = 9;     // in the stream
+constexpr uint64_t kPagesInDowntime = 1024;  // with fewer left, QEMU may stop the guest
 // QEMU can be 2.5 times this far ahead of what has been read. That must be less than its devices
 // and their description: 76 KB for the barest q35 machine, and 18 KB for a microvm.
 constexpr size_t kNarrowSocketBytes = 24 * kKiB;
@@ -44,32 +45,33 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
       performed_(perform(job_, socket_, prepared_cookie)),
       filter_(memory_bytes) {}
 
-bool StateSaver::read_ahead(bool is_suspended) {
+bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, bool is_suspended) {
   try {
     socket_->accept();
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
     // limit after the job only if it is set after Perform has begun.
     job_->set_downtime_limit(kDowntimeLimit);
-    const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
-    while (filter_.stage() == Stage::kHeader ||
-           (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
-      // QEMU may have written all of a nearly empty guest. That harms none that is suspended.
-      const bool is_careful = is_suspended && filter_.stage() == Stage::kHeader;
-      const std::string_view bytes = socket_->read(is_careful ? kKiB : SIZE_MAX);
-      if (bytes.empty()) filter_.check_complete();
-      filter_.feed(bytes);
-    }
+    read_first_round(is_suspended);
+    if (filter_.stage() != Stage::kRunning) return false;
+    // A narrow socket is slower, but QEMU cannot get far ahead in it, so less is left for later.
+    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+    read_first_round(is_suspended);
     return filter_.stage() == Stage::kRunning;
   } catch (const Error& error) {
     throw explain(error);
   }
 }
 
-void StateSaver::narrow(const guest::Process& qemu, bool state_is_small) {
-  try {
-    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
-  } catch (const Error& error) {
-    throw explain(error);
+// It stops where QEMU could not reach the end of the round, even if all the rest were zeros.
+void StateSaver::read_first_round(bool is_suspended) {
+  const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage + kPagesInDowntime;
+  const auto has_room = [&] { return filter_.pages_left_in_first_round() > reserve; };
+  while (filter_.stage() == Stage::kHeader || (filter_.stage() == Stage::kRunning && has_room())) {
+    // QEMU may have written all of a nearly empty guest. That harms none that is suspended.
+    const bool is_careful = is_suspended && filter_.stage() == Stage::kHeader;
+    const std::string_view bytes = socket_->read(is_careful ? kKiB : SIZE_MAX);
+    if (bytes.empty()) filter_.check_complete();
+    filter_.feed(bytes);
   }
 }
 

@@ -30,10 +30,9 @@ class StateSaver {
 
   // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
   // Returns false if QEMU has stopped the guest all the same.
-  bool read_ahead(bool is_suspended);
-  // Leaves the socket less room than the device state needs, so that QEMU must wait inside that.
-  void narrow(const guest::Process& qemu, bool state_is_small);
-  // In place of both, if the guest may stop at any moment from now on.
+  // It leaves the socket less room than the device state needs, so that QEMU must wait inside that.
+  bool read_ahead(const guest::Process& qemu, bool state_is_small, bool is_suspended);
+  // In place of that, if the guest may stop at any moment from now on.
   void skip_reading_ahead(const guest::Process& qemu, bool state_is_small);
   // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
   // guest stopped, and returns when. At the deadline it returns nothing, and is called again.
@@ -70,6 +69,7 @@ class StateSaver {
     Time last_running = now();  // when the stream last showed that the guest ran
   };
 
+  void read_first_round(bool is_suspended);
   void read_to_end();
   void hold_qemu();
   void publish_progress(bool has_ended);

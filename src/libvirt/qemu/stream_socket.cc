@@ -16,8 +16,9 @@ namespace gangway::libvirt {
 namespace {
 
 constexpr const char* kName = "stream";
-constexpr Duration kSilenceTimeout = 30s;    // QEMU waits for the guest's disks when it stops it
-constexpr size_t kBufferBytes = 128 * kKiB;  // QEMU's own is smaller
+constexpr Duration kSilenceTimeout = 30s;  // QEMU waits for the guest's disks when it stops it
+constexpr size_t kBufferBytes = 128 * kKiB;
+constexpr size_t kQemusBufferBytes = 32 * kKiB;
 
 File listen_in(const Path& directory) {
   ::unlink((directory / kName).c_str());
@@ -82,8 +83,9 @@ void StreamSocket::send(std::string_view bytes) const {
   }
 }
 
-// QEMU's end has the system's default capacity, as this one has.
+// Until it is narrowed, QEMU's end has the system's default capacity, as this one has.
 size_t StreamSocket::max_bytes_ahead() const {
+  if (buffer_.size() < kBufferBytes) return 3 * buffer_.size() + kQemusBufferBytes;
   int capacity = 0;
   socklen_t size = sizeof capacity;
   ::getsockopt(listener_.descriptor(), SOL_SOCKET, SO_SNDBUF, &capacity, &size);

@@ -155,9 +155,23 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
 Task<> GuestReconciler::reconcile(std::string guest) {
   // A domain may have the name of an emulated guest, and neither must hold up the other.
   bool is_settled = true;
+  bool may_be_emulated = true;  // to ask the ledger that would cost a write
+  const auto settle = [&]() -> Task<> {
+    is_settled = co_await domains_->settle_files(guest);
+    const proto::HostAssignments assigned = co_await ledger_.unfenced().assignments();
+    may_be_emulated =
+        assigned.is_incomplete() || std::ranges::any_of(assigned.guests(), [&](auto& each) {
+          return each.definition().name() == guest && !each.definition().has_libvirt();
+        });
+    if (is_settled) is_settled = co_await domains_->settle_others(guest, assigned);
+  };
   std::optional<Error> error;
-  if (domains_ != nullptr) error = co_await try_await(domains_->settle(guest), is_settled);
-  co_await reconcile_emulated(guest);
+  if (domains_ != nullptr) error = co_await try_await(settle());
+  if (may_be_emulated || !guests_.of(guest).empty() || guests_.unadopted().contains(guest)) {
+    co_await reconcile_emulated(guest);
+  } else {
+    awaiting_commit_.erase(guest);
+  }
   if (!is_settled) awaiting_commit_.insert(guest);
   if (error) throw Error(*error);
 }

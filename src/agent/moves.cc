@@ -154,7 +154,12 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
-  const Instance local_guest = co_await make_instance(*record, request.offer());
+  Instance local_guest;
+  if (const auto error = co_await try_await(make_instance(*record, request.offer()), local_guest)) {
+    if (record->definition().has_libvirt())
+      co_await try_await(domains_->remove_placeholder(record->definition().libvirt().uuid()));
+    throw Error(*error);
+  }
   guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {

@@ -20,8 +20,11 @@ constexpr Duration kWithdrawalWait = 5s;
 
 Task<> Reconciler::serve() {
   LeaderTerm& term = cluster.term;
-  cluster.records.follow([&term] { term.wake(); },
-                         std::bind_front(&Inventory::note_verdict, &cluster.inventory));
+  const auto note_verdict = [this](const proto::MoveRecord* before, const proto::MoveRecord& move) {
+    cluster.inventory.note_verdict(before, move);
+    if (before == nullptr) troubles.tell_ends_of(move);
+  };
+  cluster.records.follow([&term] { term.wake(); }, note_verdict);
   Changes changes{.places = true, .drains = true, .leaders = true};
   for (const auto& [name, host] : cluster.ledger.hosts.all()) changes.hosts.insert(name);
   while (!term.over()) {

@@ -131,6 +131,10 @@ Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
 }
 
+Task<> DomainMoves::remove_placeholder(std::string uuid) {
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.remove_placeholders(uuid); });
+}
+
 Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted) {
   const proto::LibvirtDomain& domain = adopted->definition().libvirt();
   const Path directory = parts_.guests.directory_of(adopted->instance());
@@ -176,9 +180,8 @@ Task<bool> DomainMoves::settle_files(std::string guest) {
   co_return is_settled;
 }
 
-Task<bool> DomainMoves::settle(std::string guest) {
-  if (!co_await settle_files(guest)) co_return false;
-  const proto::HostAssignments assignments = co_await parts_.ledger.unfenced().assignments();
+Task<bool> DomainMoves::settle_others(std::string guest,
+                                      const proto::HostAssignments& assignments) {
   std::set<uint64_t> moves;
   for (const auto& move : assignments.unsettled_moves()) {
     if (move.guest() == guest) moves.insert(move.id());

@@ -33,13 +33,16 @@ class DomainMoves {
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
   Task<> fence_destination(const proto::GuestRecord& record);
+  Task<> remove_placeholder(std::string uuid);  // of an arrival that has failed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
 
-  // Ends this host's part in the moves of that guest, as far as the ledger allows. Returns false if
-  // one waits for its other end. Throws Error::kCorrupt if one waits for an administrator.
-  Task<bool> settle(std::string guest);
-  Task<bool> settle_files(std::string guest);  // only the moves of which it has a file
+  // Ends this host's part in that guest's moves of which it has a file, as far as the ledger
+  // allows. Returns false if one waits for its other end. Throws Error::kCorrupt if one waits for
+  // an administrator.
+  Task<bool> settle_files(std::string guest);
+  // The same for its other moves, once that has returned true.
+  Task<bool> settle_others(std::string guest, const proto::HostAssignments& assignments);
   std::set<std::string> fenced_guests() const;
   std::set<std::string> stopped_guests() const;  // those with no instance, unless libvirt runs them
 

@@ -26,7 +26,7 @@ class Libvirt {
 
  private:
   guest::DomainHost& host_;
-  Semaphore calls_{4};
+  Semaphore calls_{8};
 };
 
 }  // namespace gangway::agent

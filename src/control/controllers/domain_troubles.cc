@@ -207,6 +207,13 @@ std::string describe_doubled(const Names& hosts) {
                      fmt::join(hosts, " and "));
 }
 
+// The end that has reported first does not hear of the commit otherwise.
+void DomainTroubles::tell_ends_of(const proto::MoveRecord& move) {
+  if (move.outcome() != proto::MoveRecord::COMMITTED) return;
+  for (const std::string& host : move.domain().unsettled())
+    cluster_.racks.request_reconcile(host, move.guest());
+}
+
 void DomainTroubles::step() {
   if (now() < next_step_ || !cluster_.is_polled()) return;
   next_step_ = now() + kStepInterval;

@@ -38,6 +38,7 @@ class DomainTroubles {
  public:
   explicit DomainTroubles(ClusterView& cluster) : cluster_(cluster) {}
   void step();
+  void tell_ends_of(const proto::MoveRecord& move);  // that has just been decided
 
  private:
   ClusterView& cluster_;

@@ -435,6 +435,19 @@ TEST_F(ServiceTest, ATakeoverNoticeStandsOnlyUntilTheLeaderIsConfirmed) {
   });
 }
 
+TEST_F(ServiceTest, NoticesJoinThoseThatWaitUntilThereAreTooMany) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* talker = co_await host("talker", {0});
+    proto::Notices notices;
+    notices.add_notices()->set_text(std::string(3000, 'x'));
+    for (const uint64_t id : {1, 1, 2, 2, 3}) {
+      notices.set_id(id);
+      EXPECT_EQ(co_await settle([&] { return talker->store_notices(notices); }), id < 3);
+    }
+  });
+}
+
 TEST_F(ServiceTest, AHostsWritesUseUpItsOwnShareAndNoOther) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -60,6 +60,9 @@ class Departure {
   // At most once for each pause, when all memory has been sent. From its return on, the guest stays
   // paused even if this daemon dies.
   virtual std::string save_device_state() = 0;
+  // Then, if others than this daemon could resume the guest: keeps them from it.
+  virtual bool has_latch() const { return false; }
+  virtual void close_latch() {}
   // Then: when the guest really stopped, if the hypervisor has told. It does not block.
   virtual std::optional<Time> stopped_at() const { return std::nullopt; }
   // Whether its devices may go on from then, and write to the memory of the paused guest. QEMU's

@@ -68,6 +68,7 @@ void DestinationMove::route(net::Router& router) {
   route(&DestinationMove::take_read_turn);
   route(&DestinationMove::check_in_pause);
   route(&DestinationMove::cancel_switchover);
+  route(&DestinationMove::note_latched);
   router.on<proto::StatePiece>(Allow::kHosts, [](auto& piece, Call& call) -> Task<proto::Done> {
     const auto receiver = move_of<DestinationMove>(call);
     if (receiver->phase_ != Phase::kChecked)
@@ -268,6 +269,12 @@ Task<proto::SwitchoverCancelled> DestinationMove::cancel_switchover(
   co_return reply;
 }
 
+Task<proto::Done> DestinationMove::note_latched(const proto::Latched&) {
+  is_source_latched_ = true;
+  changed_.notify();
+  co_return proto::Done();
+}
+
 Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,
                                                  Buffer packed_state) {
   if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken()) {
@@ -285,6 +292,9 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   both.start([&]() -> Task<> { image = co_await finish_image(device_state); });
   both.start(verify(final_message, device_state));
   co_await both.join();
+  co_await changed_.until([&] {
+    return !final_message.before_latch() || is_source_latched_ || handover_.has_given_up();
+  });
 
   proto::Finalized finalized;
   finalized.set_verified_us(to_microseconds(now() - began));

@@ -55,6 +55,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::ReadTurnTaken> take_read_turn(const proto::TakeReadTurn&);
   Task<proto::Verification> check_in_pause(const proto::Pausing&);
   Task<proto::SwitchoverCancelled> cancel_switchover(const proto::CancelSwitchover&);
+  Task<proto::Done> note_latched(const proto::Latched&);
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
   Task<proto::Image> finish_image(const std::string& device_state);
   Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
@@ -82,6 +83,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Time root_sent_, started_;
   Duration store_wait_{};
   bool preparing_ = false;
+  bool is_source_latched_ = false;
   std::vector<std::string> synced_hosts_;
 };
 

@@ -289,24 +289,25 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover) {
   opened_->departing.note_saved();
-  auto final_message = switchover.make_finalize();
-  if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
-  if (before_root) co_await before_root();
-  proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
-  times.set_quiet_stop_us(to_microseconds(opened_->budget.quiet_stops()));
-  if (!handover_.mark_root_sent()) throw Error(*failure_);
   const Time paused_at = opened_->departing.paused_at();
   const Time deadline = opened_->budget.abort_at(paused_at);
-  times.set_root_sent_us(to_microseconds(now() - paused_at));
+  switchover.count_from(paused_at);
+  if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
+  auto final_message = switchover.make_finalize();
   final_message.body.set_sent_at_ns(precopy_->preparer().destination_clock().nanoseconds_at(now()));
+  proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
+  times.set_quiet_stop_us(to_microseconds(opened_->budget.quiet_stops()));
+  const auto let_go = [&]() -> Task<> {
+    if (before_root) co_await before_root();
+    if (!handover_.mark_root_sent()) throw Error(*failure_);
+  };
   try {
-    const auto finalized = co_await connection_->call_with<proto::Finalized>(
-        final_message.body, final_message.payload, deadline - now());
+    const auto finalized = co_await switchover.send_root(final_message, let_go, deadline);
     opened_->departing.record_pause();
     times.set_resumed_us(to_microseconds(now() - paused_at));
-    times.set_destination_verified_us(times.root_sent_us() + finalized.body.verified_us());
-    times.set_store_us(std::min(finalized.body.store_us(), times.resumed_us()));
-    *times.mutable_destination() = bounded(finalized.body.verification());
+    times.set_destination_verified_us(times.root_sent_us() + finalized.verified_us());
+    times.set_store_us(std::min(finalized.store_us(), times.resumed_us()));
+    *times.mutable_destination() = bounded(finalized.verification());
     log_pause();
   } catch (const Error&) {
     if (now() >= deadline) fail(MoveRecord::PAUSE, overrun());

@@ -10,7 +10,14 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
     guest_.note_pause(guest::LocalGuest::Pause::kForMove);  // no sooner: the threads may hang
     guest_.vmm().departure().pause();
   };
-  co_await blocking().run(pause, Priority::kUrgent);
+  if (guest_.definition().has_libvirt()) head_start_.start(send_while_stopping());
+  const auto error = co_await try_await(blocking().run(pause, Priority::kUrgent));
+  has_stopped_ = true;
+  if (error) {
+    pages_.fail(*error);
+    co_await try_await(head_start_.join());
+    throw Error(*error);
+  }
   stats_.set_stopped_us(elapsed_us());
   const Time reading_began = now();
   work_.start([this, deadline]() -> Task<> {
@@ -36,6 +43,25 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   }
   if (failure_) throw Error(*failure_);
   co_return true;
+}
+
+// QEMU needs some milliseconds from the stop of the processors until its devices are held still.
+// The scan after that shows whatever they have written meanwhile.
+Task<> Switchover::send_while_stopping() {
+  if (!has_stopped_) co_await guest_.scan(Priority::kUrgent);
+  early_pages_ = co_await pages_.send([&](PageNumber) { return !has_stopped_; });
+  co_await pages_.all_accepted();
+}
+
+void Switchover::count_from(Time paused_at) {
+  const uint64_t shift = to_microseconds(paused_at - std::exchange(began_, paused_at));
+  const auto shifted = [&](uint64_t us) { return std::max(us, shift + 1) - shift; };
+  stats_.set_stopped_us(shifted(stats_.stopped_us()));
+  stats_.set_scanned_us(shifted(stats_.scanned_us()));
+  stats_.set_pages_sent_us(shifted(stats_.pages_sent_us()));
+  stats_.set_source_read_us(shifted(stats_.source_read_us()));
+  stats_.set_destination_read_us(shifted(stats_.destination_read_us()));
+  stats_.set_state_saved_us(shifted(stats_.state_saved_us()));
 }
 
 Task<> Switchover::wind_down() {
@@ -79,10 +105,12 @@ Task<> Switchover::save_device_state(Time deadline) {
 // The last scan says which pages to send first. Only the verifier says that none is left.
 Task<> Switchover::send_final_pages() {
   TaskGroup sending;
+  sending.start(head_start_.join());
   const auto send_dirty_pages = [&]() -> Task<> {
     stats_.set_scanned_us(elapsed_us());
-    stats_.set_final_pages(pages_.count_due());
+    stats_.set_final_pages(early_pages_ + pages_.count_due());
     co_await send_due_pages();
+    co_await pages_.all_accepted();
     pages_were_late_ = phase_ == Phase::kCancelled;
     stats_.set_pages_sent_us(elapsed_us());
   };
@@ -120,6 +148,27 @@ net::WithPayload<proto::Finalize> Switchover::make_finalize() {
   pages_.counts().set_with_device_state(guest_.vmm().departure().pages_in_device_state());
   stats_.set_root_sent_us(elapsed_us());
   return final_message;
+}
+
+Task<proto::Finalized> Switchover::send_root(net::WithPayload<proto::Finalize> message,
+                                             std::function<Task<>()> let_go, Time deadline) {
+  guest::Departure& departure = guest_.vmm().departure();
+  message.body.set_before_latch(departure.has_latch());
+  if (!departure.has_latch()) co_await let_go();
+  const auto reply = std::make_shared<proto::Finalized>();
+  TaskGroup call;  // it captures only values, since a guest that is to run on must not wait for it
+  call.start([to = destination_.shared_from_this(), message, deadline, reply]() -> Task<> {
+    const Duration left = deadline - now();
+    *reply = (co_await to->call_with<proto::Finalized>(message.body, message.payload, left)).body;
+  });
+  if (departure.has_latch()) {
+    co_await blocking().run([&] { departure.close_latch(); }, Priority::kUrgent);
+    if (call.failed()) co_await call.join();
+    co_await let_go();
+    destination_.tell(proto::Latched());
+  }
+  co_await call.join();
+  co_return *reply;
 }
 
 }  // namespace gangway::move

@@ -27,13 +27,19 @@ class Switchover {
   Duration slow_read() const { return slow_read_; }
 
   net::WithPayload<proto::Finalize> make_finalize();  // once stop_and_copy() has returned true
+  // Sends that, and closes the guest's latch meanwhile. The destination cannot ask for the handover
+  // before `let_go` has returned.
+  Task<proto::Finalized> send_root(net::WithPayload<proto::Finalize> message,
+                                   std::function<Task<>()> let_go, Time deadline);
 
   const proto::PauseStats& stats() const { return stats_; }  // as far as it has come
+  void count_from(Time paused_at);  // in those, if the pause has begun later than was thought
 
  private:
   enum class Phase { kCopying, kCopied, kCancelled };
 
   Task<> check_destination(Time deadline);
+  Task<> send_while_stopping();
   Task<> send_final_pages();
   Task<> send_due_pages();
   Task<> cancel_at_destination(Duration limit);
@@ -48,6 +54,9 @@ class Switchover {
   Time began_;
   Phase phase_ = Phase::kCopying;
   CondVar changed_;
+  TaskGroup head_start_;
+  size_t early_pages_ = 0;  // that it has offered
+  bool has_stopped_ = false;
   TaskGroup work_;
   std::optional<Error> failure_;
   Duration slow_read_{};  // until it ended or was cancelled

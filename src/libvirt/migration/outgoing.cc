@@ -330,21 +330,21 @@ std::string Outgoing::save_device_state() {
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
   if (auto copy = variables::copy_of(offered_xml_); copy.content() != offered_variables_)
     *state.mutable_newer_variables() = std::move(copy);
-  close_latch(current, was_running);
-  on_saved();
   return state.SerializeAsString();
 }
 
-// Before the root is sent, so that there is no moment in which this copy could run beside another.
-void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_running) {
-  const std::lock_guard lock(mutex_);
-  if (attempt_ != saved) throw Error(Error::kFailed, "the domain's migration has been cancelled");
+// Before the handover, so that there is no moment in which this copy could run beside another.
+void Outgoing::close_latch() {
+  std::unique_lock lock(mutex_);
+  if (!attempt_) throw Error(Error::kFailed, "the domain's migration has been cancelled");
   is_latch_in_doubt_ = true;
-  const std::string refusal = latch_.close(was_running, &saved->job());
+  const std::string refusal = latch_.close(hold_.was_running(), &attempt_->job());
   is_latch_in_doubt_ = false;
   if (refusal.empty()) {
-    saved->job().outlast_daemon(memory_.process());
-    return read_only_.add();
+    attempt_->job().outlast_daemon(memory_.process());
+    read_only_.add();
+    lock.unlock();
+    return on_saved();
   }
   latch_refusal_ =
       "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;

@@ -34,6 +34,8 @@ class Outgoing final : public guest::Departure {
   std::optional<Time> stopped_since() override;
   void pause() override;
   std::string save_device_state() override;
+  bool has_latch() const override { return true; }
+  void close_latch() override;
   std::optional<Time> stopped_at() const override { return stopped_at_; }
   bool writes_after_saving() const override { return true; }
   bool has_full_channel() const override { return has_full_channel_; }
@@ -71,7 +73,6 @@ class Outgoing final : public guest::Departure {
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
   void check_blocks();
-  void close_latch(const std::shared_ptr<Attempt>& saved, bool was_running);
   void open_latch();
 
   const std::string uri_;

@@ -127,7 +127,12 @@ std::optional<Time> StateSaver::catch_up(Time deadline) {
       interrupt();
       throw;
     }
+    const std::lock_guard answered(mutex_);
+    is_suspended_ = true;
+    changed_.notify_all();
   });
+  changed_.wait(lock,
+                [&] { return is_suspended_ || progress_.has_stopped || progress_.has_ended; });
   return seen.last_running;
 }
 

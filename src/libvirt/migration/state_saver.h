@@ -81,9 +81,10 @@ class StateSaver {
   StreamFilter filter_;  // only the thread that reads uses it, and the next
   bool was_held_ = false;
 
-  mutable std::mutex mutex_;  // for the next two, and for setting suspending_
+  mutable std::mutex mutex_;  // for the next three, and for setting suspending_
   std::condition_variable changed_;
   Progress progress_;
+  bool is_suspended_ = false;
   bool is_released_ = false;
   // These are last, since their destructors wait for their threads.
   std::shared_future<void> suspending_;

@@ -108,6 +108,7 @@ std::unique_ptr<Domains> Agent::open_domains() {
 void Agent::route(net::Router& router) {
   transfer::PageSender::route(router);
   move::DestinationMove::route(router);
+  move::Precopy::route(router);
   router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) {
     member_.require_leader(call);
     return moves_.send(order);

@@ -51,6 +51,8 @@ class LocalGuests {
   std::set<std::string> emulated() const;  // their names
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
   std::shared_ptr<guest::LocalGuest> domain(const std::string& uuid) const;  // null if none
+  // Whether create() would find room for an instance that turns out to have so many pages.
+  bool could_take(const proto::GuestDefinition& definition, size_t pages) const;
   uint64_t room() const { return memory_bytes_ - std::min(used_bytes_, memory_bytes_); }
   Path directory_of(InstanceId instance) const;
 

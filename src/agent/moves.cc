@@ -154,23 +154,35 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
+  std::shared_ptr<move::ArrivingPages> pages;
+  const auto take_pages = [&](const auto&... of_sink) {
+    pages = std::make_shared<move::ArrivingPages>(host_.member, session, source, *record,
+                                                  std::make_unique<move::GuestSink>(of_sink...));
+    source->state<std::weak_ptr<move::ArrivingPages>>() = pages;
+  };
+  if (request.pages() > 0 && guests_.could_take(record->definition(), request.pages())) {
+    take_pages(record->definition(), request.pages());
+    source->tell(proto::TakesOffers());
+  }
   Instance local_guest;
-  if (const auto error = co_await try_await(make_instance(*record, request.offer()), local_guest)) {
+  std::shared_ptr<move::DestinationMove> receiver;
+  proto::MoveBegun begun;
+  const auto begin = [&]() -> Task<> {
+    local_guest = co_await make_instance(*record, request.offer());
+    guests_.note_life(*local_guest, *record);
+    if (!pages) take_pages(local_guest);
+    receiver = std::make_shared<move::DestinationMove>(
+        host_, pages, local_guest, record->move(), guests_.directory_of(local_guest->instance()));
+    begun = receiver->begin(request.zero_chunks());
+  };
+  if (const auto error = co_await try_await(begin())) {
+    if (pages) pages->stop();
+    if (pages) pages->end();
+    if (local_guest) reconciler_.reconcile_soon(request.guest());
     if (record->definition().has_libvirt())
       co_await try_await(domains_->remove_placeholder(record->definition().libvirt().uuid()));
     throw Error(*error);
   }
-  guests_.note_life(*local_guest, *record);
-  std::shared_ptr<move::DestinationMove> receiver;
-  try {
-    receiver =
-        std::make_shared<move::DestinationMove>(host_, session, local_guest, source, record->move(),
-                                                guests_.directory_of(local_guest->instance()));
-  } catch (const Error&) {
-    reconciler_.reconcile_soon(request.guest());
-    throw;
-  }
-  const proto::MoveBegun begun = receiver->begin(request.zero_chunks());
   slot->move = {request.id(), std::bind_front(&move::DestinationMove::cancel, receiver)};
   spawn("receiving " + request.guest(),
         [this, slot, lock, claim, local_guest, receiver]() -> Task<> {

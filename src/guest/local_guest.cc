@@ -24,7 +24,7 @@ Task<> end_tracking(std::shared_ptr<LocalGuest> guest) {
 LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
                        std::unique_ptr<Vmm> vmm, bool empty)
     : definition_(std::move(definition)),
-      isolated_tenant_(definition_.isolated() ? "tenant " + definition_.tenant() : ""),
+      isolated_tenant_(isolated_tenant_of(definition_)),
       instance_(instance),
       vmm_(std::move(vmm)),
       memory_(vmm_->memory()),

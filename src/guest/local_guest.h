@@ -8,6 +8,11 @@
 
 namespace gangway::guest {
 
+// Empty if its pages may be shared with other tenants.
+inline std::string isolated_tenant_of(const proto::GuestDefinition& guest) {
+  return guest.isolated() ? "tenant " + guest.tenant() : "";
+}
+
 // One instance on this host, with the hashes and the dirty state of its pages. Loop only.
 class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
  public:

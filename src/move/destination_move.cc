@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/lists.h"
 #include "move/loading.h"
 #include "move/pause_note.h"
 #include "move/phase.h"
@@ -18,17 +17,6 @@ using transfer::move_of;
 
 constexpr Duration kLivenessInterval = 100ms;
 
-// For a move that has ended. Its source may have frozen, while other moves wait for the pages that
-// were claimed for it. But the pages of a move that was only cancelled are worth waiting for.
-Task<> end_patience(rack::Member& member, net::ConnectionPtr source, std::string gang,
-                    uint64_t move) {
-  co_await sleep(member.network().failure_timeout());
-  if (!source->is_open()) co_return;
-  ledger::Permissions::Access access;
-  co_await try_await(member.permissions().get_new(gang), access);
-  source->set_patient(access && has(access->cancelled_moves(), move));
-}
-
 }  // namespace
 
 std::string first_resume(guest::Vmm& vmm) {
@@ -37,21 +25,14 @@ std::string first_resume(guest::Vmm& vmm) {
   return vmm.resume_arrival();  // others may have resumed it since
 }
 
-DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession> session,
+DestinationMove::DestinationMove(Host& host, std::shared_ptr<ArrivingPages> arriving,
                                  std::shared_ptr<guest::LocalGuest> local_guest,
-                                 net::ConnectionPtr source, const proto::OpenedMove& move,
-                                 Path directory)
+                                 const proto::OpenedMove& move, Path directory)
     : host_(host),
       guest_(std::move(local_guest)),
-      source_(std::move(source)),
-      gang_(move.gang()),
+      arriving_(std::move(arriving)),
       directory_(std::move(directory)),
-
-      verifier_(*guest_, ordered_doubt(session->gang(), move)),
-      sink_(guest_),
-      pages_(std::move(session), sink_,
-             has_image_ ? transfer::Keeping::kImage : transfer::Keeping::kCache, source_,
-             "guest=" + guest_->name()),
+      verifier_(*guest_, ordered_doubt(pages_.session()->gang(), move)),
       handover_(host.ledger.self(), guest_->name(), move_that_made(guest_->instance()),
                 guest_->instance()) {}
 
@@ -63,7 +44,11 @@ void DestinationMove::route(net::Router& router) {
       co_return co_await std::invoke(handler, receiver, request);
     });
   };
-  route(&DestinationMove::accept);
+  router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
+    const auto arriving = move_of<ArrivingPages>(call);
+    const auto begun = call.connection->state<std::weak_ptr<DestinationMove>>().lock();
+    co_return co_await (begun ? begun->accept(offer) : arriving->accept(offer));
+  });
   route(&DestinationMove::prepare);
   route(&DestinationMove::take_read_turn);
   route(&DestinationMove::check_in_pause);
@@ -85,9 +70,8 @@ void DestinationMove::route(net::Router& router) {
 // ---- The steps
 
 proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
+  if (!sink_.is_attached()) populating_.start(arriving_->attach(guest_));
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
-  source_->expect_congestion();
-  source_->set_patient(true);  // the coordinator aborts the move of a source that has frozen
   populating_.start([session = pages_.session(), local_guest = guest_,
                      zero_chunks = std::move(zero_chunks)]() -> Task<> {
     co_await session->cache().wait_for_room();  // it may have borrowed this guest's memory
@@ -119,7 +103,7 @@ Task<ledger::RunDecision> DestinationMove::take_over() {
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
-  spawn("ending a move's stream", end_patience(host_.member, source_, gang_, handover_.move()));
+  arriving_->end();
   advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
   cpu_lifted_.reset();
@@ -277,7 +261,8 @@ Task<proto::Done> DestinationMove::note_latched(const proto::Latched&) {
 
 Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,
                                                  Buffer packed_state) {
-  if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken()) {
+  if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken() ||
+      !sink_.is_attached()) {
     throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
   if (sink_.has_failed()) throw Error(Error::kFailed, "the guest's new instance has died");

@@ -1,11 +1,10 @@
 #pragma once
 
 #include "base/cpu_limiter.h"
+#include "move/arriving_pages.h"
 #include "move/device_state.h"
-#include "move/guest_pages.h"
 #include "move/host.h"
 #include "move/verification.h"
-#include "transfer/page_receiver.h"
 
 namespace gangway::move {
 
@@ -18,9 +17,9 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
   // `local_guest` was started empty, and its instance id is the move's. `directory` is the
   // instance's.
-  DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession> session,
-                  std::shared_ptr<guest::LocalGuest> local_guest, net::ConnectionPtr source,
-                  const proto::OpenedMove& move, Path directory);
+  DestinationMove(Host& host, std::shared_ptr<ArrivingPages> arriving,
+                  std::shared_ptr<guest::LocalGuest> local_guest, const proto::OpenedMove& move,
+                  Path directory);
   static void route(net::Router& router);
 
   // The steps, in order. agent/moves.h shows both ends. The first takes the source's calls from
@@ -63,13 +62,13 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Host& host_;
   ledger::FencedLedgerClient& ledger_ = host_.ledger;
   const std::shared_ptr<guest::LocalGuest> guest_;
-  const net::ConnectionPtr source_;
-  const std::string gang_;
+  const std::shared_ptr<ArrivingPages> arriving_;
+  const net::ConnectionPtr& source_ = arriving_->source();
+  const GuestSink& sink_ = arriving_->sink();
+  transfer::PageReceiver& pages_ = arriving_->receiver();
   const Path directory_;
   const bool has_image_ = !guest_->definition().has_libvirt();
   guest::MemoryVerifier verifier_;
-  GuestSink sink_;
-  transfer::PageReceiver pages_;
   ledger::Handover handover_;
   ArrivingState state_{guest::max_device_state_bytes(guest_->bytes())};
   CondVar changed_;

@@ -70,8 +70,30 @@ std::shared_ptr<dedup::ResidentMemory> as_resident(
   return std::make_shared<ResidentGuest>(local_guest);
 }
 
+GuestSink::GuestSink(const proto::GuestDefinition& definition, size_t pages)
+    : tenant_(definition.tenant()),
+      isolated_tenant_(guest::isolated_tenant_of(definition)),
+      early_(std::make_shared<EarlyPages>(pages, isolated_tenant_)) {}
+
+GuestSink::GuestSink(std::shared_ptr<guest::LocalGuest> local_guest)
+    : tenant_(local_guest->definition().tenant()),
+      isolated_tenant_(local_guest->isolated_tenant()),
+      guest_(std::move(local_guest)) {}
+
+GuestSink::~GuestSink() {
+  if (early_) early_->close();
+}
+
+Task<> GuestSink::attach(std::shared_ptr<guest::LocalGuest> local_guest) {
+  if (local_guest->pages() != table().size())
+    throw Error(Error::kFailed, "its memory has another size here than at its source");
+  guest_ = std::move(local_guest);
+  return early_->pass_on(guest_, move::as_resident(guest_));
+}
+
 void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
+  if (early_ && early_->keep(pages, bytes, hashes)) return;
   try {
     guest_->place(pages, bytes, hashes);
   } catch (const Error&) {
@@ -80,6 +102,7 @@ void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
 }
 
 void GuestSink::read(std::span<const PageNumber> pages, MutableBytes into) const {
+  if (!is_attached()) return early_->read(pages, into);
   try {
     guest_->memory().read(pages, into);
   } catch (const Error&) {
@@ -89,7 +112,7 @@ void GuestSink::read(std::span<const PageNumber> pages, MutableBytes into) const
 }
 
 std::shared_ptr<dedup::ResidentMemory> GuestSink::as_resident() const {
-  return move::as_resident(guest_);
+  return early_ ? early_ : move::as_resident(guest_);
 }
 
 }  // namespace gangway::move

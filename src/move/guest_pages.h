@@ -1,7 +1,7 @@
 // A guest's memory, as the transfer and the index see it.
 #pragma once
 
-#include "guest/local_guest.h"
+#include "move/early_pages.h"
 #include "transfer/page_sink.h"
 #include "transfer/page_source.h"
 
@@ -25,21 +25,31 @@ std::shared_ptr<dedup::ResidentMemory> as_resident(
 // zeros, so that the pages on their way still get into the vault and need not cross the core again.
 class GuestSink : public transfer::PageSink {
  public:
-  explicit GuestSink(std::shared_ptr<guest::LocalGuest> local_guest)
-      : guest_(std::move(local_guest)) {}
+  // It takes pages at once, and keeps them until attach().
+  GuestSink(const proto::GuestDefinition& definition, size_t pages);
+  explicit GuestSink(std::shared_ptr<guest::LocalGuest> local_guest);
+  ~GuestSink() override;
+  // Pages go to the guest from this call on. The task ends when the earlier ones are there too.
+  Task<> attach(std::shared_ptr<guest::LocalGuest> local_guest);
+  bool is_attached() const { return !early_ || early_->has_passed_on(); }
 
-  std::string_view isolated_tenant() const override { return guest_->isolated_tenant(); }
-  std::string_view tenant() const override { return guest_->definition().tenant(); }
-  const page::DigestTable& table() const override { return guest_->table(); }
+  std::string_view isolated_tenant() const override { return isolated_tenant_; }
+  std::string_view tenant() const override { return tenant_; }
+  const page::DigestTable& table() const override {
+    return is_attached() ? guest_->table() : early_->table();
+  }
   void write(std::span<const PageNumber> pages, Bytes bytes,
              std::span<const page::Hashes> hashes) override;
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override;
 
-  bool has_failed() const override { return has_failed_ || !guest_->vmm().is_alive(); }
+  bool has_failed() const override { return has_failed_ || (guest_ && !guest_->vmm().is_alive()); }
 
  private:
-  const std::shared_ptr<guest::LocalGuest> guest_;
+  const std::string tenant_;
+  const std::string isolated_tenant_;
+  const std::shared_ptr<EarlyPages> early_;
+  std::shared_ptr<guest::LocalGuest> guest_;
   mutable std::atomic<bool> has_failed_ = false;
 };
 

@@ -40,28 +40,62 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
       preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination) {}
 
 Task<> Precopy::begin(std::string guest) {
-  co_await guest::spot_check(guest_, kMaxOutdatedShare);
-  guest::Departure& departure = guest_.vmm().departure();
-  proto::BeginMove begin;
-  begin.set_id(move_);
-  begin.set_guest(std::move(guest));
-  begin.set_zero_chunks(
-      transfer::write_bitmap(co_await compute().run([&] { return guest_.zero_chunks(); })));
-  begin.set_offer(co_await blocking().run([&] { return departure.begin(); }));
+  proto::BeginMove request;
+  request.set_id(move_);
+  request.set_guest(std::move(guest));
+  if (guest_.definition().has_libvirt()) request.set_pages(guest_.pages());
+  std::string offer;
+  TaskGroup both;
+  both.start(blocking().run([&] { offer = guest_.vmm().departure().begin(); }));
+  both.start([&]() -> Task<> {
+    co_await guest::spot_check(guest_, kMaxOutdatedShare);
+    const auto zeros = co_await compute().run([&] { return guest_.zero_chunks(); });
+    request.set_zero_chunks(transfer::write_bitmap(zeros));
+  });
+  co_await both.join();
+  request.set_offer(std::move(offer));
   set_urgency(AskGrant::CATCHING_UP);
   awaits_destination_ = true;
   tell_progress(guest_.pages(), /*bulk_done=*/false);
-  const auto begun = co_await parts_.destination.call<proto::MoveBegun>(begin);
-  awaits_destination_ = false;
-  tell_progress(guest_.pages(), /*bulk_done=*/false);
-  co_await blocking().run([&] { departure.accept(begun.answer()); });
+  parts_.destination.state<std::weak_ptr<Beginning>>() = beginning_;
+  beginning_->call.start([this, request]() -> Task<> {
+    const auto error = co_await try_await(start_destination(request));
+    if (error) pages_.fail(*error);
+    beginning_->may_offer = true;
+    beginning_->changed.notify();
+    if (error) throw Error(*error);
+  });
+  co_await beginning_->changed.until([&] { return beginning_->may_offer; });
   set_urgency(AskGrant::BULK);
+}
+
+Task<> Precopy::start_destination(const proto::BeginMove& request) {
+  const auto begun = co_await parts_.destination.call<proto::MoveBegun>(request);
+  awaits_destination_ = false;
+  tell_progress(pages_.count_due(), /*bulk_done=*/false);
+  co_await blocking().run([&] { guest_.vmm().departure().accept(begun.answer()); });
+  has_begun_ = true;
   spdlog::debug("began: {}", label_);
 }
 
+void Precopy::route(net::Router& router) {
+  router.on<proto::TakesOffers>(net::Allow::kHosts,
+                                [](auto&, net::Call& call) -> Task<proto::Done> {
+                                  const auto beginning = transfer::move_of<Beginning>(call);
+                                  beginning->may_offer = true;
+                                  beginning->changed.notify();
+                                  co_return proto::Done();
+                                });
+}
+
 Task<> Precopy::send_first_round() {
-  co_await guest_.scan(Priority::kNormal);
-  co_await with_periodic(send_cold_pages(), [&] { return poll_guest(); });
+  const auto send = [&]() -> Task<> {
+    co_await guest_.scan(Priority::kNormal);
+    co_await with_periodic(send_cold_pages(), [&] { return poll_guest(); });
+  };
+  const auto error = co_await try_await(send());
+  co_await beginning_->call.join();  // if that has failed, it knows the better reason
+  if (error) throw Error(*error);
 }
 
 // Sends the pages that were hashed in advance first. Meanwhile the scans show which of the other
@@ -74,6 +108,7 @@ Task<> Precopy::send_cold_pages() {
   };
   co_await go_round([&](PageNumber page) { return !guest_.is_stale(page); });
   co_await go_round([&](PageNumber page) { return !guest_.tracker().is_hot(page); });
+  co_await beginning_->call.join();
   preparer_.check_ahead();
   tell_progress(pages_.count_due(), /*bulk_done=*/true);
   co_await pages_.all_accepted();
@@ -208,7 +243,7 @@ Task<Duration> Precopy::poll_guest() {
   co_await renew_throttle();
   const size_t left = pages_.count_due();
   tell_progress(left, /*bulk_done=*/false);
-  if (policy_.should_check_ahead(guest_.pages() - left, left, now() - began_)) {
+  if (has_begun_ && policy_.should_check_ahead(guest_.pages() - left, left, now() - began_)) {
     preparer_.check_ahead();
   }
   const guest::PageTracker& tracker = guest_.tracker();

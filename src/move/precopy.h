@@ -26,8 +26,10 @@ class Precopy {
     Host& host;
   };
   Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
+  static void route(net::Router& router);
 
-  // The steps, in order. The first has the destination start its instance.
+  // The steps, in order. The first has the destination start its instance, and may return before
+  // that is done. So the second must follow it.
   Task<> begin(std::string guest);
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
@@ -41,6 +43,13 @@ class Precopy {
   Preparer& preparer() { return preparer_; }
 
  private:
+  struct Beginning {
+    TaskGroup call;
+    bool may_offer = false;
+    CondVar changed;
+  };
+
+  Task<> start_destination(const proto::BeginMove& request);
   Task<> send_cold_pages();
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
@@ -62,7 +71,9 @@ class Precopy {
   PrecopyPolicy policy_;
   Preparer preparer_;
   Time round_ended_at_ = now();
+  const std::shared_ptr<Beginning> beginning_ = std::make_shared<Beginning>();
   bool awaits_destination_ = false;
+  bool has_begun_ = false;  // in both hypervisors
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   std::optional<Time> waits_for_turns_since_;

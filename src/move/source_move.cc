@@ -80,6 +80,7 @@ Task<> SourceMove::transfer() {
   if (const auto error = co_await try_await(send_pages_and_root())) {
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
+  co_await leaving_early_.join();
   GANGWAY_CHECK(handover_.has_sent_root() || handover_.has_given_up());
   phase_ = Phase::kDeciding;
 }
@@ -336,8 +337,13 @@ bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
   if (redirect->order.domain_digest() != order_.domain_digest()) return false;
   redirect_ = std::move(redirect);
   cancel("it could not go on to " + redirect_->order.destination());  // unless the ledger agrees
-  if (precopy_ && precopy_->awaits_destination()) connection_->abandon_calls("it was redirected");
+  if (precopy_ && precopy_->awaits_destination()) leaving_early_.start(stop_awaiting_destination());
   return true;
+}
+
+Task<> SourceMove::stop_awaiting_destination() {
+  co_await let_pages_arrive(kRedirectPatience);
+  if (precopy_->awaits_destination()) connection_->abandon_calls("it was redirected");
 }
 
 // However a move ends, a page that is on its way must arrive first, or it would have to cross the

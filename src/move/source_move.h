@@ -78,6 +78,7 @@ class SourceMove {
   Task<bool> switch_over(bool keep_move_if_late);
   Task<> cancel_switchover(Switchover& switchover);
   Task<> finalize(Switchover& switchover);
+  Task<> stop_awaiting_destination();
   Task<bool> let_pages_arrive(Duration patience);
   Task<> open_successor();
   void log_pause() const;
@@ -101,6 +102,7 @@ class SourceMove {
   proto::MoveRecord::SourceCheck check_ = proto::MoveRecord::SKIPPED;
   int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   std::shared_ptr<Redirect> redirect_;
+  TaskGroup leaving_early_;
   bool was_redirected_ = false;
 
   std::unique_ptr<Opened> opened_;

@@ -1,8 +1,8 @@
 """The lab's tiny domains, with which one machine drains whole racks."""
 
 from gangway_lab import processes, qemu_guests
-from harness import needs_root
-from virt import cluster, linux
+from harness import needs_root, wait_for
+from virt import cluster, incoming_qemus_held, linux
 
 pytestmark = needs_root
 
@@ -23,3 +23,16 @@ def test_tiny_domains_are_drained_and_one_with_a_changed_byte_says_so(lab):
         memory.write(bytes([changed]))
     verdicts = qemu_guests.check_anew(lab.layout, lab.layout.load_scenario().guests)
     assert verdicts == {"tiny-0001": True, "tiny-0002": False}
+
+
+def test_pages_arrive_while_the_destinations_qemu_is_starting(lab):
+    document = cluster(linux("tiny", "tiny", "32MiB"))
+    document["libvirt"]["ownership"] = True
+    lab.up(document)
+    with incoming_qemus_held(lab) as is_held:
+        drain = lab.start_drain("r01")
+        wait_for(is_held)
+        wait_for(lambda: any(log.stat().st_size for log in lab.layout.hosts.glob("r02*/arrivals")))
+    assert drain.wait(300) == 0
+    report = lab.audit()
+    assert (report["moves"]["aborted"], report["pages"]["resent"]) == (0, 0)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <shared_mutex>
+
+#include "dedup/resident_memory.h"
+#include "guest/local_guest.h"
+
+namespace gangway::move {
+
+// Keeps the pages that arrive while libvirt starts a domain's QEMU, and then passes them on to it.
+// That start takes over half a second, in which the uplink would be idle. For other moves it stands
+// for the guest's memory from then on. Loop only, except where it says otherwise.
+class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_this<EarlyPages> {
+ public:
+  EarlyPages(size_t pages, std::string isolated_tenant)
+      : isolated_tenant_(std::move(isolated_tenant)), table_(std::in_place, pages) {}
+
+  // As PageSink's. Any thread. It returns false if the caller must write them to the guest instead.
+  bool keep(std::span<const PageNumber> pages, Bytes bytes, std::span<const page::Hashes> hashes);
+  const page::DigestTable& table() const { return *table_; }  // complete until has_passed_on()
+
+  // keep() returns false from this call on. `memory` is that guest's.
+  Task<> pass_on(std::shared_ptr<guest::LocalGuest> to, std::shared_ptr<ResidentMemory> memory);
+  bool has_passed_on() const { return has_passed_on_; }  // any thread
+  void close();                                          // when its move has ended
+
+  std::string_view isolated_tenant() const override { return isolated_tenant_; }
+  Task<> visit_hashes(Visitor visit) override;
+  std::shared_ptr<const void> pin() const override;
+  void read(std::span<const PageNumber> pages, MutableBytes into) const override;
+
+ private:
+  struct Kept {
+    Buffer content;
+    page::Hashes hashes;
+  };
+
+  bool pass_some_on(guest::LocalGuest& to);  // returns whether any are left
+
+  const std::string isolated_tenant_;
+  std::optional<page::DigestTable> table_;  // until close()
+  // What was pinned before there was a guest must keep that guest readable too.
+  std::shared_ptr<std::shared_ptr<const void>> early_pin_ =
+      std::make_shared<std::shared_ptr<const void>>();
+  std::atomic<bool> has_passed_on_ = false;
+  mutable std::shared_mutex mutex_;  // for the rest
+  absl::btree_map<PageNumber, Kept> kept_;
+  std::shared_ptr<ResidentMemory> memory_;
+};
+
+}  // namespace gangway::move

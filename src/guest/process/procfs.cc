@@ -1,5 +1,6 @@
 #include "guest/process/procfs.h"
 
+#include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
@@ -9,7 +10,7 @@
 #include <array>
 #include <cctype>
 #include <memory>
-#include <sstream>
+#include <charconv>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -73,22 +74,30 @@ bool Region::has_flag(std::string_view flag) const {
 
 std::vector<Region> parse_maps(const std::string& text) {
   std::vector<Region> regions;
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("VmFlags:") && !regions.empty()) regions.back().flags = line + ' ';
+  for (const absl::string_view part : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    const std::string_view line(part.data(), part.size());
+    if (line.starts_with("VmFlags:") && !regions.empty()) regions.back().flags = std::string(line) + ' ';
     if (std::isupper(line[0]) != 0) continue;  // the other fields of smaps
     Region region;
-    std::array<char, 5> access{};
-    int name = 0;
-    // NOLINTNEXTLINE(cert-err34-c): the kernel's numbers fit
-    if (std::sscanf(line.c_str(), "%lx-%lx %4s %lx %x:%x %lu %n", &region.begin, &region.end,
-                    access.data(), &region.offset, &region.file.device_major,
-                    &region.file.device_minor, &region.file.inode, &name) != 7) {
-      throw Error(Error::kFailed, "the kernel describes a mapping in an unknown way: {}", line);
-    }
+    // A pause reads a thousand of these lines several times, for which sscanf is too slow.
+    std::string_view rest = line;
+    const auto number = [&](auto& into, int base) {
+      const auto [end, error] = std::from_chars(rest.begin(), rest.end(), into, base);
+      if (error != std::errc())
+        throw Error(Error::kFailed, "the kernel describes a mapping in an unknown way: {}", line);
+      rest = {end + (end != rest.end()), rest.end()};
+    };
+    number(region.begin, 16);
+    number(region.end, 16);
+    const std::string_view access = rest.substr(0, sizeof "rwxp");
+    rest.remove_prefix(access.size());
+    number(region.offset, 16);
+    number(region.file.device_major, 16);
+    number(region.file.device_minor, 16);
+    number(region.file.inode, 10);
     region.writable = access[1] == 'w';
     region.shared = access[3] == 's';
-    region.name = line.substr(name);
+    region.name = rest.substr(std::min(rest.find_first_not_of(' '), rest.size()));
     regions.push_back(std::move(region));
   }
   return regions;

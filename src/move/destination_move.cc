@@ -191,6 +191,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   };
   const auto prepare_all = [&]() -> Task<> {
     if (request.check_only()) co_return co_await check_ahead();
+    guest_->vmm().arrival().expect_pause();
     co_await populating_.join();
     TaskGroup all;
     all.start(check_ahead());

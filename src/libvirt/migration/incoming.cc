@@ -1,5 +1,6 @@
 #include "libvirt/migration/incoming.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/variables.h"
+#include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
 #include "libvirt/storage/tpm.h"
 #include "proto/domain_move.pb.h"
@@ -135,6 +137,18 @@ void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
     throw;
   }
   answer_ = answer.SerializeAsString();
+}
+
+// QEMU drops this host's cache of each image as it takes the image over, which is in the pause. For
+// a base image that other guests here have read, that has taken 100 ms.
+void Incoming::expect_pause() {
+  if (std::exchange(expects_pause_, true) || !disks_ || disks_->open().empty()) return;
+  run_detached([disks = disks_->open()] {
+    for (const OpenDisk& disk : disks) {
+      const File file(::open(disk.descriptor.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+      if (file) ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  });
 }
 
 void Incoming::load_device_state(std::string_view state) {

@@ -25,6 +25,7 @@ class Incoming final : public guest::Arrival {
   void take_up(const guest::Process& qemu, const DomainMemory& memory, const ImageLinks& images);
 
   std::string answer() override { return answer_; }
+  void expect_pause() override;
   void load_device_state(std::string_view state) override;
   std::optional<Time> resumed_at() const override { return resumed_at_; }
   void end_short_slices() { slices_.reset(); }
@@ -58,6 +59,7 @@ class Incoming final : public guest::Arrival {
   std::string answer_;
   std::optional<DestinationDisks> disks_;
   Path tpm_;
+  bool expects_pause_ = false;
   std::optional<ShortSlices> slices_;
   std::optional<Time> resumed_at_;
   std::optional<guest::Process> qemu_;

@@ -3,6 +3,7 @@
 #include "dedup/sent_log.h"
 #include "ledger/client/fenced_client.h"
 #include "move/full_reads.h"
+#include "move/last_rounds.h"
 #include "transfer/page_sender.h"
 
 namespace gangway::move {
@@ -14,6 +15,7 @@ struct Host {
   dedup::SentLog sent_log{member};
   std::weak_ptr<transfer::SenderContext> sender_context;
   FullReads full_reads;
+  LastRounds last_rounds;
 };
 
 }  // namespace gangway::move

@@ -136,7 +136,8 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
     if (policy_.throttle() != departing_.throttle()) {
       co_await departing_.set_throttle(policy_.throttle());
     }
-    if (step == Step::kRest) co_await sleep(policy_.rest());
+    if (step == Step::kRest && !last_rounds_)
+      last_rounds_ = co_await parts_.host.last_rounds.take_turn(now() + policy_.rest());
     if (step != Step::kWait) continue;
 
     const Duration delay = std::min(policy_.delay(round), kMinPollInterval);
@@ -208,6 +209,7 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
 // to send all that the guest writes until then.
 Task<> Precopy::approach_pause() {
   GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
+  spdlog::debug("converged: {}", label_);
   while (!co_await departing_.approach_pause(now() + kApproachInterval)) {
     co_await renew_throttle();
     const auto round = [&]() -> Task<> { co_await send_round(); };
@@ -235,7 +237,7 @@ Task<> Precopy::renew_throttle() {
 void Precopy::after_cancellation() {
   policy_.after_cancellation(now());
   preparer_.start_over();
-  end_read_turn();
+  end_turns();
   waits_for_turns_since_.reset();
 }
 

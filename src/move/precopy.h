@@ -37,7 +37,7 @@ class Precopy {
   Task<> approach_pause();  // from its return on, the guest's pause counts
   bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void after_cancellation();  // of the switchover; converge() may follow again
-  void end_read_turn() { turn_.reset(); }
+  void end_turns() { turn_.reset(); last_rounds_.reset(); }
 
   void set_urgency(proto::AskGrant::Urgency urgency);
   Preparer& preparer() { return preparer_; }
@@ -76,6 +76,7 @@ class Precopy {
   bool has_begun_ = false;  // in both hypervisors
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
+  LastRounds::Turn last_rounds_;
   std::optional<Time> waits_for_turns_since_;
 };
 

@@ -24,8 +24,8 @@ constexpr Duration kMinStall = 2s;
 constexpr Duration kMaxWaitForHosts = 10s;
 
 // What keeps the hosts busy may be other moves' last rounds, which each send the same hot pages
-// again and again. So a move whose round was slow rests for a random time, and leaves them room,
-// unless its guest is throttled.
+// again and again. So a move whose round was slow rests, and leaves them room, unless its guest
+// is throttled. It tries again after a random time, or when it has a turn (last_rounds.h).
 constexpr int kMaxRoundsOfRest = 8;
 constexpr Duration kMaxRest = 1500ms;
 

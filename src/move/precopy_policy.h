@@ -40,7 +40,7 @@ class PrecopyPolicy {
   enum class Step {
     kSendAgain,
     kWait,     // the pages left would fit, but something else does not yet: wait, and send again
-    kRest,     // a host is busy: do nothing for rest(), and send again
+    kRest,     // a host is busy: wait for a turn, but only for rest(), and send again
     kQuiesce,  // make another quiet stop, and send again
     kSwitchOver,
     kGiveUp,

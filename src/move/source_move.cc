@@ -103,7 +103,7 @@ Task<> SourceMove::learn_outcome() {
 // A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
 Task<> SourceMove::await_decision() {
   DepartingGuest& departing = opened_->departing;
-  if (precopy_) precopy_->end_read_turn();
+  if (precopy_) precopy_->end_turns();
   if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
     departing.note_may_be_paused();
   if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();

@@ -89,7 +89,7 @@ class Arrival {
   virtual ~Arrival() = default;
 
   virtual std::string answer() { return ""; }  // for Departure::accept(); does not block
-  virtual void expect_pause() {}  // soon; it does not block
+  virtual void expect_pause() {}               // soon; it does not block
   // Once, when the memory has been filled. The instance stays paused, and does not open its disks
   // for writing: the source may yet run on.
   virtual void load_device_state(std::string_view state) = 0;

@@ -37,7 +37,10 @@ class Precopy {
   Task<> approach_pause();  // from its return on, the guest's pause counts
   bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void after_cancellation();  // of the switchover; converge() may follow again
-  void end_turns() { turn_.reset(); last_rounds_.reset(); }
+  void end_turns() {
+    turn_.reset();
+    last_rounds_.reset();
+  }
 
   void set_urgency(proto::AskGrant::Urgency urgency);
   Preparer& preparer() { return preparer_; }

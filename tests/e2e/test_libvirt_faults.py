@@ -104,6 +104,8 @@ class Move:
             self._start()
             logs = [self._lab.layout.host(host).arrivals for host in self._observer.hosts.uris]
             wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
+            others = set(self._observer.hosts.uris) - {SOURCE}
+            wait_for(lambda: others & move_files(self._lab))  # pages come before its QEMU does
             yield
         finally:
             self._breakpoints.release(GUEST, "paused", None)

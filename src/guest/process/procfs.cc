@@ -9,8 +9,8 @@
 
 #include <array>
 #include <cctype>
-#include <memory>
 #include <charconv>
+#include <memory>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -76,7 +76,8 @@ std::vector<Region> parse_maps(const std::string& text) {
   std::vector<Region> regions;
   for (const absl::string_view part : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
     const std::string_view line(part.data(), part.size());
-    if (line.starts_with("VmFlags:") && !regions.empty()) regions.back().flags = std::string(line) + ' ';
+    if (line.starts_with("VmFlags:") && !regions.empty())
+      regions.back().flags = std::string(line) + ' ';
     if (std::isupper(line[0]) != 0) continue;  // the other fields of smaps
     Region region;
     // A pause reads a thousand of these lines several times, for which sscanf is too slow.

@@ -20,7 +20,8 @@ struct EmptyVmm : guest::InertVmm {
 struct EarlyPagesTest : testing::Test {
   void write(PageNumber first, const std::string& pages) {
     const PageNumber end = first + pages.size() / kPageSize;
-    sink->write(guest::numbers_in({first, end}), as_bytes(pages), page::hash_pages(as_bytes(pages)));
+    sink->write(guest::numbers_in({first, end}), as_bytes(pages),
+                page::hash_pages(as_bytes(pages)));
   }
   static std::vector<PageNumber> wrong_pages(const auto& memory, const std::string& expected) {
     const Buffer found(kPages * kPageSize);

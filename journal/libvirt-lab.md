@@ -133,3 +133,16 @@ moves end. Two of its six runs had aborts, three in all. [The journal](libvirt-l
 | 20 Gbps (4.2 s) | Gangway at `3ae655fa`, one run | **53.6** | 5.7 | **10** | 192 | 920 | 11.3 | 726 |
 | | `virsh migrate`, one run | 11.3 | | | 63 | 147 | 14.1 | 255 |
 | | release 0.1.0, two runs on other seeds | 48.9, 24.5 | 0.4 | 6, 1 | 262, 180 | 591, 316 | 11.2 | |
+
+## Tiny domains
+
+A move's fixed cost needs hundreds of domains, and a Linux guest takes a core. A boot sector that only halts costs nothing, but cannot say whether it arrived intact.
+So the role `tiny` fills 64 KiB from a seed, halts, and checks it at each NMI. The probe does not sample such a guest for slowing, since 1,280 samplers would wake 137,000 times a second.
+Its console is on the shared storage, because two libvirtds refused to own one local file.
+
+**The first full drain of 1,280 failed its audit:** one domain's QEMU was gone, and the lab had to start it. Its logs were not kept, so the cause is inferred.
+libvirt ends a QEMU with SIGTERM, looks for its process id every 200 ms, and sends SIGKILL if that stays in use. The 128 hosts held 17,400 of the machine's 32,768 ids, so ids came round in seconds.
+We gave a destroyed domain's id to a `sleep`, and libvirt 11.3 killed that 9.9 s later. By a rough count of the threads that arriving QEMUs start, such a drain should have about one victim.
+
+A host with systemd has 4 million ids, and makes a 128th as many threads. A run with 100 domains or more now has a PID namespace, which has as many from Linux 6.14.
+The lab's own signals go through a pidfd, or to a child that the same thread has not yet reaped.

@@ -1,9 +1,10 @@
 """Gives the real `gangway drain` command, and times it."""
 
 import argparse
+import signal
 import threading
 
-from . import configs, units
+from . import configs, processes, units
 from .errors import BadInput
 
 _LIFTED_PAUSE = 60.0  # seconds: a witness hashes all its memory in the pause
@@ -34,7 +35,10 @@ def command_for(scenario, witness, options, report):
 def wait(process, deadline):
     """Its exit status, or None if it had to be given up on."""
     overdue = threading.Event()
-    timer = threading.Timer(deadline, lambda: (overdue.set(), process.kill()))
+    pinned = [processes.Process(process.pid)]  # this thread may free its id as the timer goes off
+    timer = threading.Timer(
+        deadline, lambda: (overdue.set(), processes.send(pinned, signal.SIGKILL))
+    )
     timer.start()
     status = process.wait()  # wait(timeout) would poll, and blur the moment of its end
     timer.cancel()

@@ -3,6 +3,7 @@
 import subprocess
 import threading
 
+from . import processes
 from .client import Client
 
 _RETRY_SECONDS = 0.25
@@ -23,12 +24,14 @@ class Confirmation:
         """Call it before the power returns. No command runs afterwards."""
         with self._lock:
             self._withdrawn.set()
-            self._command.kill()
+            processes.kill([self._process])
         self._command.wait()
 
     def _give(self) -> "subprocess.Popen[str]":
         quiet = dict.fromkeys(("stdout", "stderr"), subprocess.DEVNULL)
-        return self._client.start("host", "confirm-off", self._host, **quiet)
+        command = self._client.start("host", "confirm-off", self._host, **quiet)
+        self._process = processes.Process(command.pid)  # another thread frees its id
+        return command
 
     def _repeat(self) -> None:
         while self._command.wait() != 0:

@@ -18,6 +18,7 @@ from pathlib import Path
 from . import cgroups, errors, linux, network, processes
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_MANY_DOMAINS = 100
 
 
 def start(layout, work, *, outlive, keep_logs):
@@ -34,6 +35,34 @@ def wait(reaper):
         signal.signal(number, lambda number, _: processes.send([reaper], number))
     status = os.waitstatus_to_exitcode(os.waitpid(reaper, 0)[1])
     return status if status >= 0 else 128 - status
+
+
+def with_enough_ids(scenario, work):
+    """Makes work() run in a PID namespace if it has many domains. From Linux 6.14 that has 4 million ids.
+
+    libvirt signals a QEMU by its id even after it has ended. Many hosts that share a machine's 32,768
+    ids use them all in seconds, and libvirt then kills other domains. See journal/libvirt-lab.md.
+    """
+    if len(scenario.domains()) < _MANY_DOMAINS or os.geteuid() != 0:
+        return work
+
+    def be_init():
+        linux.mount("proc", "/proc", "proc")
+        worker = _fork(work)
+        while (ended := os.wait())[0] != worker:
+            pass
+        return _status_of(ended[1])
+
+    def enter():
+        linux.unshare(linux.NEW_PROCESS_IDS | linux.NEW_MOUNTS)
+        return _status_of(os.waitpid(_fork(be_init), 0)[1])
+
+    return enter
+
+
+def _status_of(wait_status):
+    status = os.waitstatus_to_exitcode(wait_status)
+    return status if status >= 0 else errors.ERROR
 
 
 def _fork(main):
@@ -94,8 +123,7 @@ def _reap(worker):
     with contextlib.suppress(ChildProcessError):
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             if ended[0] == worker:
-                status = os.waitstatus_to_exitcode(ended[1])
-                return status if status >= 0 else errors.ERROR
+                return _status_of(ended[1])
     return None
 
 

@@ -45,7 +45,7 @@ def run(arguments):
         return arguments.keep or status in (errors.ERROR, errors.VIOLATION)
 
     linux.adopt_orphans()  # in case the reaper itself is killed
-    work = lambda: _work(layout, scenario, arguments)
+    work = reaper.with_enough_ids(scenario, lambda: _work(layout, scenario, arguments))
     status = reaper.wait(reaper.start(layout, work, outlive=False, keep_logs=keep_logs))
     processes.kill_descendants()
     reaper.remove_all_but_logs(layout)

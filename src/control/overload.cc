@@ -1,6 +1,10 @@
 #include "control/overload.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+
+#include "base/core_wait.h"
 
 namespace gangway::control {
 namespace {
@@ -8,6 +12,8 @@ namespace {
 // The ends of moves for each core: at first, and at most. A move sleeps for much of its time.
 constexpr double kFirstPerCore = 2;
 constexpr double kMostPerCore = 3;
+// Below this the guests are the likelier cause of long pauses, and fewer moves only cost time.
+constexpr double kHarmlessPerCore = 1;
 
 // Shares of a pause's limit. The worst pauses are nearly twice as long as the median, which is
 // kept between these.
@@ -18,16 +24,14 @@ constexpr double kDeepestCut = 0.5;
 constexpr Duration kInterval = 1s;
 constexpr Duration kRestAfterLatePause = 10s;
 
-// With this core wait every core is busy.
-constexpr Duration kShortOfCores = 300us;
-// A host is starved if its core waits alone would fill a pause, or put its heartbeats at risk.
-constexpr int kWakingsInPause = 60;
-constexpr Duration kAlwaysStarved = 50ms;
-
 }  // namespace
 
-void Overload::Limit::cut(double to, Time now) {
-  allowed = std::max(1.0, to * std::min<double>(allowed, used + 1));
+void Overload::Limit::cut(double factor, double least_per_core, Time now) {
+  const double lower =
+      std::max({1.0, least_per_core * cores, factor * std::min<double>(allowed, used + 1)});
+  if (lower >= allowed) return;
+  spdlog::info("{} is overloaded, so its limit on moves falls to {:.1f}", name, lower);
+  allowed = lower;
   cut_at = changed_at = now;
 }
 
@@ -35,9 +39,13 @@ std::vector<Overload::Limit*> Overload::limits_of(Ends ends) {
   std::vector<Limit*> found;
   for (const proto::HostRecord* host : ends) {
     if (host == nullptr || host->cores() == 0) continue;
-    const Limit first{.cores = 1.0 * host->cores(), .allowed = kFirstPerCore * host->cores()};
-    for (const std::string& name : {host->name(), std::string()})
-      found.push_back(&limits_.try_emplace({host->processors(), name}, first).first->second);
+    for (const std::string& name : {host->name(), std::string()}) {
+      Limit& limit = *found.emplace_back(&limits_[{host->processors(), name}]);
+      if (limit.cores != 0) continue;
+      limit.name = name.empty() ? "the machine of " + host->name() : name;
+      limit.cores = host->cores();
+      limit.allowed = kFirstPerCore * limit.cores;
+    }
   }
   return found;
 }
@@ -65,7 +73,8 @@ void Overload::note_pause(Ends ends, double share, Time ordered, Time now) {
     if (ordered <= limit->cut_at) continue;  // it says nothing of the present limit
     if (share >= 1) limit->grows_from = now + kRestAfterLatePause;
     if (share >= 1 || (share > kLongPause && now < limit->short_until)) {
-      limit->cut(std::max(kDeepestCut, (kShortPause + kLongPause) / 2 / share), now);
+      limit->cut(std::max(kDeepestCut, (kShortPause + kLongPause) / 2 / share),
+                 share >= 1 ? 0 : kHarmlessPerCore, now);
     } else if (share < kShortPause && now >= limit->grows_from) {
       limit->allowed = std::min(limit->allowed + kGrowth, kMostPerCore * limit->cores);
     }
@@ -78,8 +87,8 @@ void Overload::note_core_wait(const proto::HostRecord& host, Duration wait, Dura
   for (Limit* limit : limits_of({&host})) {
     if (wait >= kShortOfCores) limit->short_until = now + kInterval;
     if (now < limit->changed_at + kInterval) continue;
-    if (wait >= std::min(max_pause / kWakingsInPause, kAlwaysStarved)) {
-      limit->cut(kDeepestCut, now);
+    if (starvation(wait, max_pause) >= 1) {
+      limit->cut(kDeepestCut, kHarmlessPerCore / starvation(wait, max_pause), now);
     } else if (now >= std::max(limit->short_until, limit->grows_from) &&
                limit->allowed < kFirstPerCore * limit->cores) {
       limit->allowed += std::max(1.0, kGrowth * limit->allowed);

@@ -12,9 +12,8 @@ namespace gangway::control {
 // priority in a pause, so more moves than the cores can carry only make pauses late. Hosts that
 // share their cores, as containers may, have a common limit too.
 //
-// A limit begins by the number of cores. It then follows the pauses and the *core wait*, which is
-// how long an ordinary thread that wakes must wait for a core. It has no I/O. journal/overload.md
-// has the measurements.
+// A limit begins by the number of cores. It then follows the pauses and the core wait
+// (base/core_wait.h). It has no I/O. journal/overload.md has the measurements.
 class Overload {
  public:
   using Ends = std::array<const proto::HostRecord*, 2>;  // of a move; null if unknown
@@ -32,13 +31,14 @@ class Overload {
  private:
   // It counts the ends of moves.
   struct Limit {
+    std::string name;
     double cores = 0;
     double allowed = 0;
     int used = 0;
     int alone = 0;
     Time cut_at{}, changed_at{}, short_until{}, grows_from{};
 
-    void cut(double to, Time now);
+    void cut(double factor, double least_per_core, Time now);
   };
 
   std::vector<Limit*> limits_of(Ends ends);

@@ -66,7 +66,7 @@ class RackLinks {
   bool is_slow(const std::string& host) const {
     return live(host) && health(host).slow != proto::NOT_SLOW;
   }
-  Duration core_wait(const std::string& host) const {  // see overload.h
+  Duration core_wait(const std::string& host) const {  // see base/core_wait.h
     return value_at(link(records_.rack_of(host)).core_wait_us, host) * 1us;
   }
   std::string slow_resource(const std::string& host) const;  // "link", "disk", "cores" or empty

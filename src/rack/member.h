@@ -46,6 +46,8 @@ class Member {
   // Sends a proto::MoveProgress to the leader, if there is one. Losing one costs only time.
   void tell_progress(const proto::MoveProgress& progress) const;
 
+  Duration core_wait{};  // lately, in a drain: see base/core_wait.h
+
  private:
   Task<> dial_grantor();
   std::string why_unfit();

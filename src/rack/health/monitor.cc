@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "base/core_wait.h"
+
 namespace gangway::rack {
 namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLongWait = 20ms;  // a tiny piece of work usually waits for under a millisecond
-constexpr Duration kLeastCoreWait = 300us;  // with free cores it is about 100 us
 constexpr Duration kSuspectAfter = 3 * kLongWait;
 constexpr Duration kLongestProbe = 300ms;
 constexpr size_t kLoadsInProbe = 4;
@@ -56,9 +57,10 @@ Task<> HealthMonitor::tell_core_wait() {
         [&] { return !member_.view().gangs().empty() || told.us() > 0; });
     const Duration wait =
         co_await resources_.at(proto::SLOW_CORES).gauge->wait_on_waking(kLookEvery);
-    const bool matters = wait >= kLeastCoreWait && !member_.view().gangs().empty();
+    const bool matters = wait >= kShortOfCores && !member_.view().gangs().empty();
     if (!matters && told.us() == 0) continue;
     told.set_us(matters ? to_microseconds(std::min<Duration>(wait, 1s)) : 0);
+    member_.core_wait = told.us() * 1us;
     if (const net::ConnectionPtr leader = member_.leader()) leader->tell(told);
   }
 }

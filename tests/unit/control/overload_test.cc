@@ -68,7 +68,7 @@ TEST_F(Overloads, ALongPauseCountsOnlyWhileCoresAreShort) {
 
 TEST_F(Overloads, AStarvedHostStartsFewerWhateverThePauseLimit) {
   fill();
-  wait(50ms, 2);
+  wait(100ms, 2);
   EXPECT_EQ(fill(), 2);
 }
 

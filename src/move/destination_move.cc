@@ -202,6 +202,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   const auto error = co_await try_await(prepare_all());
   preparing_ = false;
   if (error) throw Error(*error);
+  prepared.set_core_wait_us(to_microseconds(host_.member.core_wait));
   prepared.set_clock_ns(now().time_since_epoch() / 1ns);
   co_return prepared;
 }

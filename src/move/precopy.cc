@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core_wait.h"
 #include "guest/tracking/spot_check.h"
 #include "move/guest_pages.h"
 
@@ -25,6 +26,8 @@ constexpr Duration kOverdueInterval = 5ms;
 constexpr Duration kMaxThrottleInVain = 3s;
 // After this long, a move no longer waits for other pauses to finish reading.
 constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
+constexpr Duration kLeastRestForCores = 300ms;
+constexpr int kMaxRestsForCores = 12;
 // Pages with outdated hashes miss the first round, and its account of the progress. To hash a guest
 // again costs a twentieth of its move's CPU, which fewer of them than this would not repay.
 constexpr double kMaxOutdatedShare = 0.125;
@@ -183,9 +186,22 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
       .preparing_since = preparer_.running_since()};
 }
 
+// A domain's pause would run late on a starved host. No more moves start there meanwhile, so that
+// mostly passes. The rests differ, so that the waiting moves do not all pause at once.
+Task<bool> Precopy::rest_if_starved() {
+  const Duration wait = std::max(parts_.host.member.core_wait, preparer_.destination_core_wait());
+  if (!guest_.definition().has_libvirt() || starvation(wait, parts_.budget.limit()) < 1 ||
+      departing_.throttle() > 0 || ++rests_for_cores_ > kMaxRestsForCores) {
+    co_return false;
+  }
+  co_await sleep(kLeastRestForCores * (1 + random_id() % 3));
+  co_return true;
+}
+
 // A move never waits at one end with the turn of the other, so moves in opposite directions cannot
 // block each other. Returns true if the guest may be paused.
 Task<bool> Precopy::take_read_turns() {
+  if (co_await rest_if_starved()) co_return false;
   if (!parts_.verifier.doubt()) co_return true;
   if (!waits_for_turns_since_) waits_for_turns_since_ = now();
   if (now() >= *waits_for_turns_since_ + kMaxWaitForTurns) co_return true;
@@ -239,6 +255,7 @@ void Precopy::after_cancellation() {
   preparer_.start_over();
   end_turns();
   waits_for_turns_since_.reset();
+  rests_for_cores_ = 0;
 }
 
 Task<Duration> Precopy::poll_guest() {

@@ -56,6 +56,7 @@ class Precopy {
   Task<> send_cold_pages();
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
+  Task<bool> rest_if_starved();
   Task<bool> take_read_turns();
   Task<> prepay_for_pause(size_t pages_left);
   Task<Duration> end_pause_if_overdue();
@@ -80,6 +81,7 @@ class Precopy {
   bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   LastRounds::Turn last_rounds_;
+  int rests_for_cores_ = 0;
   std::optional<Time> waits_for_turns_since_;
 };
 

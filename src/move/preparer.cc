@@ -89,6 +89,7 @@ Task<> Preparer::prepare_destination(Pass pass) {
   proto::Prepare request;
   request.set_check_only(pass == Pass::kCheckOnly);
   const auto prepared = co_await destination_.call<proto::Prepared>(request, 10min);
+  destination_core_wait_ = prepared.core_wait_us() * 1us;
   destination_clock_.note(prepared.clock_ns(), now());
   if (prepared.verify_full()) verifier_.note_doubt(kAfterBrokenPromise);
   // The destination scans its page tables in the handover, which takes about as long as here.

@@ -40,6 +40,7 @@ class Preparer {
   Task<> finish();
   // Waits until no quiet stop is under way. True if one may have left the guest paused.
   Task<bool> wait_for_quiet_stop();
+  Duration destination_core_wait() const { return destination_core_wait_; }  // in the last pass
   const PeerClock& destination_clock() const { return destination_clock_; }
 
  private:
@@ -67,6 +68,7 @@ class Preparer {
   Time began_{};  // the latest pass
   Time ready_until_{};
   PeerClock destination_clock_;
+  Duration destination_core_wait_{};
   CondVar changed_;
 };
 

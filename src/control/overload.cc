@@ -13,6 +13,7 @@ namespace {
 constexpr double kFirstPerCore = 2;
 constexpr double kMostPerCore = 3;
 // Below this the guests are the likelier cause of long pauses, and fewer moves only cost time.
+// A common limit never goes lower, or one host's trouble would hold up all the others.
 constexpr double kHarmlessPerCore = 1;
 
 // Shares of a pause's limit. The worst pauses are nearly twice as long as the median, which is
@@ -28,7 +29,7 @@ constexpr Duration kRestAfterLatePause = 10s;
 
 void Overload::Limit::cut(double factor, double least_per_core, Time now) {
   const double lower =
-      std::max({1.0, least_per_core * cores, factor * std::min<double>(allowed, used + 1)});
+      std::max({least, least_per_core * cores, factor * std::min<double>(allowed, used + 1)});
   if (lower >= allowed) return;
   spdlog::info("{} is overloaded, so its limit on moves falls to {:.1f}", name, lower);
   allowed = lower;
@@ -44,6 +45,7 @@ std::vector<Overload::Limit*> Overload::limits_of(Ends ends) {
       if (limit.cores != 0) continue;
       limit.name = name.empty() ? "the machine of " + host->name() : name;
       limit.cores = host->cores();
+      if (name.empty()) limit.least = kHarmlessPerCore * limit.cores;
       limit.allowed = kFirstPerCore * limit.cores;
     }
   }

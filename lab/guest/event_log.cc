@@ -45,8 +45,14 @@ void EventLog::began(const char* event, Json line) {
   append(spec_.log, event, monotonic_ns(), std::move(line));
 }
 
+void EventLog::stopping() {
+  wait_at_gate(".hold-stop");
+  stopped_ns_ = monotonic_ns();
+}
+
 void EventLog::paused(Stop stop, const std::function<void()>& finish_io) {
-  const int64_t last_instant = monotonic_ns();
+  const int64_t last_instant = stopped_ns_.value_or(monotonic_ns());
+  stopped_ns_.reset();
   finish_io();
   Json line = Json::object();
   if (spec_.witness) line["sha256"] = subject_.sha256();

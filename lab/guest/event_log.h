@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "spec.h"
@@ -26,7 +27,7 @@ class EventLog {
 
   void started();
   void resumed(bool loaded, Stop after = Stop::kPause);
-  void stopping() const { wait_at_gate(".hold-stop"); }
+  void stopping();  // its processors have stopped, so the next pause counts from now
   void wait_if_held_paused() const { wait_at_gate(".hold-pause"); }
   void paused(
       Stop stop, const std::function<void()>& finish_io = [] {});  // the wait is part of the pause
@@ -43,6 +44,7 @@ class EventLog {
   std::string host_;
   const Subject& subject_;
   volatile uint64_t* counter_ = nullptr;
+  std::optional<int64_t> stopped_ns_;
 };
 
 }  // namespace lab

@@ -96,7 +96,7 @@ class Probe final : public Subject {
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
 
-  void stopping() const { event_log_.stopping(); }
+  void stopping() { event_log_.stopping(); }
   void changed(bool running, std::string_view state) {
     running_ = running;
     note_throttle(0);

@@ -33,6 +33,7 @@ def test_old_machines_and_virtio_mem_drain_and_drain_back(lab):
         for name in names:
             ((host, copy),) = fleet.copies(name).items()
             assert host.startswith(there) and copy.state == "running"
+    assert not any("cut short" in fleet.log(host) for host in fleet.uris)
 
 
 def screen_of(fleet, host, number):

@@ -36,6 +36,19 @@ std::future<std::string> perform(const std::shared_ptr<SourceJob>& job,
   });
 }
 
+// An old machine's stream may not show its end, and an answer that comes early cuts it short. But
+// QEMU takes no command until it has written all.
+void answer_once_saved(std::shared_ptr<SourceJob> job, std::shared_ptr<StreamSocket> socket) {
+  std::thread([job = std::move(job), socket = std::move(socket)] {
+    try {
+      job->set_downtime_limit(kDowntimeLimit);
+      socket->send(kLoaded);
+    } catch (const Error&) {
+      socket->shut_down();
+    }
+  }).detach();
+}
+
 }  // namespace
 
 StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, uint64_t memory_bytes,
@@ -153,7 +166,7 @@ void StateSaver::read_to_end() {
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {
         hold_qemu();
         written_when_released = socket_->bytes_written();
-        if (filter_.is_of_old_machine()) socket_->send(kLoaded);  // so that QEMU shows the end
+        if (filter_.is_of_old_machine()) answer_once_saved(job_, socket_);
       }
       if (written_when_released && !was_held_)
         was_held_ = written_when_released < socket_->bytes_written();

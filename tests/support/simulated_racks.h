@@ -40,6 +40,7 @@ class SimulatedRacks {
     size_t lists = 0;           // that it has given
   };
   Task<> add_libvirt(std::string host);
+  Task<> listen_for_settle(std::string name);  // its address answers from now on
   Libvirt& libvirt(const std::string& host) { return hosts_.at(host).libvirt.value(); }
   // Returns its definition. Domains with the same number have the same UUID.
   proto::GuestDefinition& start_domain(const std::string& host, const std::string& name,
@@ -103,7 +104,7 @@ class SimulatedRacks {
     bool has_new_domains = true;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;
-    std::unique_ptr<net::Network> network;
+    std::unique_ptr<net::Network> network, listener;
     std::unique_ptr<ledger::Client> ledger;
   };
   struct Rack {

@@ -18,6 +18,28 @@ Task<> SimulatedRacks::add_libvirt(std::string host) {
   co_await ledger_.etcd.transact(std::move(transaction), 60s);
 }
 
+Task<> SimulatedRacks::listen_for_settle(std::string name) {
+  constexpr int kPortsOfRacks = 500;
+  Host& host = awake(name);
+  if (host.listener) co_return;
+  const auto others =
+      std::ranges::count_if(hosts_, [](auto& each) { return !!each.second.listener; });
+  proto::HostRecord record = record_of(name);
+  record.set_address(
+      fmt::format("{}:{}", settings_.ip, settings_.first_port + kPortsOfRacks + others));
+  host.listener = std::make_unique<net::Network>(*host.credentials, record.address(),
+                                                 settings_.failure_timeout);
+  host.listener->router().on<proto::DefineDomain>(
+      net::Allow::kControl, [](auto& request, net::Call&) -> Task<proto::Done> {
+        if (!request.only_update_disks()) throw Error(Error::kFailed, "it defines nothing");
+        co_return proto::Done();
+      });
+  host.listener->listen();
+  etcd::Transaction transaction;
+  ledger_.hosts.overwrite(transaction, name, record);
+  co_await ledger_.etcd.transact(std::move(transaction), 60s);
+}
+
 proto::GuestDefinition& SimulatedRacks::start_domain(const std::string& host,
                                                      const std::string& name, uint64_t number,
                                                      uint64_t memory) {

@@ -33,6 +33,9 @@ class DomainsTest : public CoordinatorTest {
   }
   Task<> look_at(std::string host) { return cluster().inventory.look_at(std::move(host)); }
   Task<api::SettledVm> settle_on(const std::string& host) {
+    co_await racks_->listen_for_settle(host);
+    co_await eventually(
+        [&] { return !cluster().ledger.hosts.find(host)->address().ends_with(":1"); });
     api::SettleVm request;
     request.set_name("web");
     request.set_host(host);

@@ -18,7 +18,7 @@ constexpr double kCostOfSplitPages = 1.25;
 constexpr Duration kRestOfPause = 40ms;
 constexpr Duration kMaxWaitForTurn = 1s;
 // To save, hash and load a device state, apart from the network (journal/device-state.md).
-constexpr double kDeviceBytesPerSecond = 200e6;
+constexpr double kDeviceBytesPerSecond = 100e6;
 
 // It reads as a pause does: alone on the host, if it can.
 Task<double> measure_full_read(guest::LocalGuest& guest, FullReads& full_reads, Time hurry_from) {
@@ -63,8 +63,9 @@ Task<> PauseForecast::add_devices(guest::LocalGuest& guest, double cap_bytes_per
   devices = from_seconds(state.bytes / kDeviceBytesPerSecond);
   if (cap_bytes_per_second > 0)
     devices += from_seconds(state.compressed_bytes / cap_bytes_per_second);
-  shortest += devices;
-  min_limit += DowntimeBudget::min_limit_for(devices);
+  if (state.bytes == 0) co_return;
+  shortest = std::max(shortest, kRestOfPause) + devices;
+  min_limit = std::max(min_limit, kRestOfPause) + devices;
 }
 
 }  // namespace gangway::move

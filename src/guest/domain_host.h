@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "guest/vmm.h"
 #include "proto/doctor.pb.h"
@@ -152,6 +153,8 @@ class DomainHost {
   // ---- For `gangway doctor`
 
   virtual proto::ExaminedHost examine() { return {}; }
+  // What other hosts need in guests.allow for a domain that this one has described.
+  virtual std::set<std::string> entries_for(const proto::LibvirtDomain&) { return {}; }
   virtual void take_trial_step(const proto::TrialStep&) {}  // any but CHECK
 };
 

@@ -16,6 +16,7 @@ struct Options {
   // gain was not measured. It is off because it starts a domain, where the doctor otherwise only
   // looks. Use it after an installation or an upgrade. See journal/doctor.md.
   bool trial = false;
+  bool allow = false;
 };
 
 std::string some_of(const google::protobuf::RepeatedPtrField<std::string>& names) {
@@ -117,6 +118,25 @@ void run_trial(Invocation& invocation, const Options& options) {
   if (!trial.passed()) invocation.status = kGuestsLeftBehind;
 }
 
+// As TOML, for the table [guests].
+void show_entries(Invocation& invocation, const api::Checkup& checkup) {
+  std::string text =
+      "# Any host of the cluster can use what you allow. Leave out what you do not trust them "
+      "with.\n";
+  const auto quoted = [](const std::string& words) { return Json(words).dump(-1, ' ', true); };
+  for (const proto::Finding& finding : checkup.findings()) {
+    if (finding.severity() != proto::Finding::PROBLEM || finding.hosts().empty()) continue;
+    if (finding.topic() != "host" && finding.topic() != "libvirt") continue;
+    text += fmt::format("# The domains of {} may be missing: see `gangway doctor`.\n",
+                        some_of(finding.hosts()));
+    invocation.status = kGuestsLeftBehind;
+  }
+  text += "allow = [\n";
+  for (const proto::AllowEntry& needed : checkup.allow())
+    text += fmt::format("  {},  # {}\n", quoted(needed.entry()), some_of(needed.domains()));
+  invocation.show(to_json(checkup), text + "]\n", Invocation::Words::kExact);
+}
+
 void doctor(Invocation& invocation, const Options& options) {
   if (options.trial) return run_trial(invocation, options);
   api::CheckupRequest request;
@@ -125,6 +145,7 @@ void doctor(Invocation& invocation, const Options& options) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   const auto checkup =
       invocation.client().call<api::Checkup>("POST /v1/checkups", request, kLongWait);
+  if (options.allow) return show_entries(invocation, checkup);
   invocation.show(to_json(checkup), describe(checkup));
   if (!checkup.ready()) invocation.status = kGuestsLeftBehind;
 }
@@ -143,6 +164,10 @@ void add_doctor_command(CLI::App& app, Invocation& invocation) {
       "Move a small test domain between two hosts and back, and compare every byte");
   add_value(command, "--max-pause", "TIME", options->max_pause,
             "That of the dry runs (default: 300ms)")
+      ->excludes(trial);
+  command
+      ->add_flag("--allow", options->allow,
+                 "Print only the entries of guests.allow that all active domains need")
       ->excludes(trial);
   command->footer(
       "Exit status: 0 a drain would work, or the trial passed; 1 error; 2 bad input;\n"

@@ -1,6 +1,8 @@
 #include "control/doctor/checkup.h"
 
+#include <ranges>
 #include "control/doctor/group_rules.h"
+
 #include "control/reconciler.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
@@ -42,6 +44,11 @@ class Checkup {
       proto::Finding& finding = *report_.add_findings() = named.finding;
       finding.mutable_hosts()->Add(named.hosts.begin(), named.hosts.end());
       finding.mutable_guests()->Add(named.guests.begin(), named.guests.end());
+    }
+    for (const auto& [entry, domains] : domains_by_entry_) {
+      proto::AllowEntry& needed = *report_.add_allow();
+      needed.set_entry(entry);
+      needed.mutable_domains()->Add(domains.begin(), domains.end());
     }
     report_.set_ready(!has_problem_);
     co_return std::move(report_);
@@ -151,6 +158,11 @@ class Checkup {
       if (silent.erase(answer.host()) == 0) continue;
       for (int i = 0; i < std::min(answer.findings_size(), kMaxFindingsOfHost); ++i)
         add(answer.findings(i), answer.host());
+      for (const proto::AllowEntry& needed :
+           answer.allow() | std::views::take(kMaxFindingsOfHost)) {
+        for (const std::string& domain : needed.domains() | std::views::take(1))
+          domains_by_entry_[bounded(needed.entry())].insert(excerpt(domain));
+      }
       api::ExaminedHost& host = *report_.add_hosts();
       host.set_name(answer.host());
       *host.mutable_platform() = answer.platform();
@@ -211,7 +223,7 @@ class Checkup {
   Names places_;
   Semaphore dry_runs_{kDryRunsAtOnce};
   std::map<std::tuple<bool, std::string, std::string>, Merged> findings_;
-  std::map<std::string, Names> hosts_by_uuid_;
+  std::map<std::string, Names> hosts_by_uuid_, domains_by_entry_;
   bool has_problem_ = false;
   api::Checkup report_;
 };

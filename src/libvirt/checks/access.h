@@ -34,6 +34,9 @@ std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domai
 // Completes "the host ...", or is empty if it allows the access.
 std::string why_forbidden(const std::string& access, const Allowed& allowed);
 
+// The entry that a host must have for a need of a domain that runs here. Empty if it needs none.
+std::string entry_for(const std::string& need);
+
 // Whether other hosts may know what is at this path, since their domains could use it.
 bool is_open_to_domains(const Path& path, const Allowed& allowed);
 

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <sstream>
 
+#include "libvirt/checks/own_files.h"
 #include "libvirt/storage/content.h"
 #include "page/digest.h"
 
@@ -18,7 +19,6 @@ constexpr size_t kLeastRoom = 2 * kKiB;
 constexpr size_t kLastRoom = 16 * kKiB;  // well short of what the ledger refuses
 constexpr size_t kBytesBesideNeed = 4;
 constexpr uint64_t kStartBytes = 4 * kMiB;  // of a sample
-constexpr char kVariables[] = "/var/lib/libvirt/qemu/nvram";
 
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its
 // file systems' ids and times. Empty if the file cannot be read.
@@ -172,7 +172,8 @@ std::optional<std::string> foresee(virConnectPtr connection, const std::string& 
   }
   if (kind != "alone") return std::nullopt;
   const Path path = rest.substr(rest.find(' ') + 1);
-  if (!may_read(path) && path.parent_path() != kVariables) return "";
+  const bool is_file = !rest.starts_with("tap ") && !rest.starts_with("port ");
+  if (is_file && !may_read(path) && !may_be_own_file(path)) return "";
   const std::string reason = neighbours.why_taken(rest, allowed, first);
   return reason.empty() ? "" : "refuses it: " + reason;
 }

@@ -8,7 +8,9 @@
 #include <sys/vfs.h>
 
 #include "libvirt/checks/neighbours.h"
+#include "libvirt/checks/own_files.h"
 #include "libvirt/storage/tpm.h"
+#include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -18,9 +20,22 @@ namespace fs = std::filesystem;
 constexpr char kAside[] = "/var/lib/libvirt/gangway/left";
 constexpr char kAsideOnItsDisk[] = ".gangway-left";
 
-std::vector<Path> find_state(const std::string& uuid, const std::string& name) {
-  const std::string variables = fmt::format("/var/lib/libvirt/qemu/nvram/{}_VARS.", name);
-  std::vector<Path> found{variables + "fd", variables + "qcow2", Path(kTpms) / uuid};
+std::set<Path> own_variables_of(pugi::xml_node domain) {
+  std::set<Path> files;
+  for (const pugi::xpath_node& own : own_files_of(domain)) {
+    const Path path = pugi::xpath_query(".").evaluate_string(own);
+    if (path.parent_path() == kVariablesDirectory) files.insert(path);
+  }
+  return files;
+}
+
+std::set<Path> find_state(pugi::xml_node domain) {
+  const auto text = [&](const char* part) {
+    return pugi::xpath_query(part).evaluate_string(domain);
+  };
+  const std::string variables = fmt::format("{}/{}_VARS.", kVariablesDirectory, text("name"));
+  std::set<Path> found{variables + "fd", variables + "qcow2", Path(kTpms) / text("uuid")};
+  found.merge(own_variables_of(domain));
   std::error_code ignored;
   std::erase_if(found, [&](const Path& path) { return !fs::exists(path, ignored); });
   return found;
@@ -63,35 +78,45 @@ void move_aside(const Path& path) {
   spdlog::info("{} was left by an earlier domain, and is now {}", path.string(), kept.string());
 }
 
+void set_aside(virConnectPtr connection, const std::string& uuid, const Path& path,
+               const Allowed& allowed) {
+  const Path real = fs::canonical(path);
+  if (allowed.author && has_shown_reach(*allowed.author, real, /*writes=*/true)) return;
+  if (!is_on_shared_storage(real) && is_on_own_disk(real)) {
+    // checked_xml() refuses the use of another domain's file.
+    if (!is_locked(real) && !is_file_of_another(connection, uuid, path)) move_aside(path);
+    return;
+  }
+  const std::string reason = why_forbidden("write " + path.string(), allowed);
+  if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
+}
+
 }  // namespace
 
 // A disk of this host's own is marked too, since this host may serve it to others.
-void show_reach_of_state(const std::string& host, const proto::LibvirtDomain& domain) {
-  for (const Path& path : find_state(domain.uuid(), domain.name())) {
+void show_reach_of_state(const std::string& host, pugi::xml_node domain) {
+  for (const Path& path : find_state(domain)) {
     std::error_code gone;
     const Path real = fs::canonical(path, gone);
     if (!gone) show_reach(real, host);
   }
 }
 
-void set_left_state_aside(virConnectPtr connection, const std::string& uuid,
-                          const std::string& name, const Allowed& allowed) {
-  const std::vector<Path> found = find_state(uuid, name);
-  if (found.empty() || find_domain(connection, uuid)) return;
+void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const Allowed& allowed) {
+  const std::set<Path> found = find_state(domain);
+  if (found.empty()) return;
+  const std::string uuid = pugi::xpath_query("uuid").evaluate_string(domain);
+  const std::string name = pugi::xpath_query("name").evaluate_string(domain);
+  if (const DomainHandle same = find_domain(connection, uuid)) {
+    const Path in_use = variables_file_of(xml_without_waiting(same).child("domain"));
+    for (const Path& path : own_variables_of(domain)) {
+      if (path != in_use && found.contains(path)) set_aside(connection, uuid, path, allowed);
+    }
+    return;
+  }
   if (DomainHandle(virDomainLookupByName(connection, name.c_str()))) return;
   if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
-  for (const Path& path : found) {
-    const Path real = fs::canonical(path);
-    if (allowed.author && has_shown_reach(*allowed.author, real, /*writes=*/true)) continue;
-    const bool is_own = !is_on_shared_storage(real) && is_on_own_disk(real);
-    if (is_own) {
-      // checked_xml() refuses the use of another domain's file.
-      if (!is_locked(real) && !is_file_of_another(connection, uuid, path)) move_aside(path);
-      continue;
-    }
-    const std::string reason = why_forbidden("write " + path.string(), allowed);
-    if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
-  }
+  for (const Path& path : found) set_aside(connection, uuid, path, allowed);
 }
 
 }  // namespace gangway::libvirt

@@ -23,8 +23,9 @@ constexpr std::pair<const char*, const char*> kNamed[] = {
     {"interface", "devices/interface[@type='direct']/source/@dev"},
     {"network", "devices/interface/source/@network"},
     {"filter", "devices/interface/filterref/@filter"},
-    {"secret", "devices/disk//secret/@uuid"},
-    {"file", "(devices/emulator | os/loader | os/kernel | os/initrd | os/dtb)/text()"},
+    {"secret", "devices/disk//secret/@uuid | devices/tpm//encryption/@secret"},
+    {"secret", "devices/disk//secret/@usage"},
+    {"file", "(devices/emulator | os/loader | os/kernel | os/initrd | os/shim | os/dtb)/text()"},
 };
 
 std::string word(std::istream& words) {
@@ -93,6 +94,7 @@ Set Needs::of(pugi::xml_node domain) {
   for (const pugi::xpath_node& found : domain.select_nodes("devices/disk//source")) {
     const pugi::xml_node source = found.node();
     const pugi::xml_node disk = source.parent();
+    if (disk.select_node(kIsOptional)) continue;
     const bool written = !disk.select_node("ancestor-or-self::*[self::backingStore or readonly]");
     if (!source.attribute("volume")) {
       add_disk(source.attribute("file").as_string(source.attribute("dev").value()), written, needs);
@@ -193,8 +195,14 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
     const auto network = own(virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
     return network && virNetworkIsActive(network.get()) == 1;
   }
-  if (kind == "secret")
-    return !!own(virSecretLookupByUUIDString(connection_, name.c_str()), virSecretFree);
+  if (kind == "secret") {
+    const auto has_for = [&](int usage) {
+      return !!own(virSecretLookupByUsage(connection_, usage, name.c_str()), virSecretFree);
+    };
+    return own(virSecretLookupByUUIDString(connection_, name.c_str()), virSecretFree) ||
+           has_for(VIR_SECRET_USAGE_TYPE_CEPH) || has_for(VIR_SECRET_USAGE_TYPE_ISCSI) ||
+           has_for(VIR_SECRET_USAGE_TYPE_VOLUME);
+  }
   return kind == "filter" &&
          own(virNWFilterLookupByName(connection_, name.c_str()), virNWFilterFree);
 }

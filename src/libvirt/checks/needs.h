@@ -1,7 +1,7 @@
 // What a host must have to run a domain. A need is a line of text, which only this file reads:
 //
 //   machine TYPE ARCH MACHINE            cpu TYPE ARCH MODEL +FEATURE... -FEATURE...
-//   bridge NAME     interface NAME       network NAME     secret UUID     filter NAME
+//   bridge NAME     interface NAME       network NAME     secret NAME     filter NAME
 //   file PATH                            storage IDENTITY PATH
 //   copy BYTES PATH    a file of that size, whose content a move compares
 //   volume IDENTITY POOL/VOLUME          model ARCH MODEL    libvirt knows that model of a CPU

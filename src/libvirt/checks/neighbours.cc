@@ -1,7 +1,10 @@
 #include "libvirt/checks/neighbours.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 
+#include "libvirt/checks/own_files.h"
 #include "libvirt/storage/mounts.h"
 #include "page/digest.h"
 
@@ -42,6 +45,41 @@ std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std
   return disks;
 }
 
+// libvirt replaces the usual names of taps, and chooses the other ports.
+std::set<std::string> taps_and_ports_of(pugi::xml_node domain, bool also_chosen) {
+  std::set<std::string> uses;
+  for (const auto& found :
+       domain.select_nodes("devices/interface[@type!='vhostuser']/target[not(@managed)]/@dev")) {
+    const std::string name = found.attribute().value();
+    if (also_chosen || (!name.starts_with("vnet") && !name.starts_with("macvtap")))
+      uses.insert("tap " + name);
+  }
+  const pugi::xpath_query address("concat(@host|listen/@address, ':', @service|@port)");
+  for (const auto& found : domain.select_nodes(
+           "devices/graphics[@port>0]|devices/*[@type='tcp']/source[@mode='bind']")) {
+    if (also_chosen || !found.node().attribute("autoport").as_bool())
+      uses.insert("port " + address.evaluate_string(found));
+  }
+  return uses;
+}
+
+// What each domain of this host has by name, whether or not there is such a file yet.
+std::multimap<std::string, OthersDisk> names_in_use(virConnectPtr connection) {
+  std::multimap<std::string, OthersDisk> names;
+  if (connection == nullptr) return names;
+  for (const DomainHandle& domain : list_domains(connection, 0)) {
+    const OthersDisk user{virDomainGetName(domain.get()), true, mark_of(uuid_of(domain.get()))};
+    const pugi::xml_document xml = xml_without_waiting(domain);
+    names.emplace(fmt::format("write {}/{}.log", kLogDirectory, user.domain), user);
+    for (const auto& found : xml.select_nodes("domain/os/nvram|//log/@file|//source/@path"))
+      names.emplace("write " + pugi::xpath_query(".").evaluate_string(found), user);
+    if (!xml.child("domain").attribute("id")) continue;
+    for (const std::string& use : taps_and_ports_of(xml.child("domain"), /*also_chosen=*/true))
+      names.emplace(use, user);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
@@ -56,6 +94,9 @@ std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
   // A file that has this domain's name may be that of one which was renamed.
   for (const pugi::xpath_node& nvram : copy.select_nodes("os/nvram"))
     uses.insert("write " + pugi::xpath_query(".").evaluate_string(nvram));
+  for (const pugi::xpath_node& own : own_files_of(copy))
+    uses.insert("write " + pugi::xpath_query(".").evaluate_string(own));
+  uses.merge(taps_and_ports_of(copy, /*also_chosen=*/false));
   for (const Path& path : backing_files_of(connection, domain))
     uses.insert("base " + path.string());
   return uses;
@@ -73,6 +114,11 @@ std::string Neighbours::why_taken(const std::string& use, const Allowed& allowed
                                   const std::string& mark) {
   const bool writes = use.starts_with("write "), is_base = use.starts_with("base ");
   const std::string path = use.substr(use.find(' ') + 1);
+  const bool is_file = writes || is_base || use.starts_with("read ");
+  if (!is_file || (writes && may_be_own_file(path))) {
+    std::string reason = why_name_is_taken(use, uuid_.empty() ? mark : mark_of(uuid_));
+    if (!is_file || !reason.empty()) return reason;
+  }
   const std::optional<FileId> id = file_id(path);
   if (!id) return "";
   if (is_base && (!is_on_local_storage(path) || std::ranges::count(allowed, path) != 0)) {
@@ -92,6 +138,20 @@ std::string Neighbours::why_taken(const std::string& use, const Allowed& allowed
       "its backing file {:.200} is a disk of this host's domain {}; if that is a template, add "
       "that very path to this host's guests.allow",
       path, other->second.domain);
+}
+
+std::string Neighbours::why_name_is_taken(const std::string& use, const std::string& mark) {
+  if (!names_) names_ = names_in_use(connection_);
+  const std::string what = use.substr(use.find(' ') + 1);
+  const auto [first, last] = names_->equal_range(use);
+  for (const auto& [same, user] : std::ranges::subrange(first, last)) {
+    if (user.mark == mark) continue;
+    return fmt::format("{:.200} belongs to this host's domain {}",
+                       use.starts_with("write ") ? what : "the " + use, user.domain);
+  }
+  const bool is_of_host =
+      use.starts_with("tap ") && first == last && if_nametoindex(what.c_str()) != 0;
+  return is_of_host ? fmt::format("this host already has an interface {:.20}", what) : "";
 }
 
 bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path) {

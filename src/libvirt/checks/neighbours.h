@@ -10,6 +10,7 @@
 namespace gangway::libvirt {
 
 // The files that a domain names: "write PATH", "read PATH", or "base PATH" for a backing file.
+// Also "tap NAME" and "port ADDRESS:NUMBER", unless libvirt chooses those.
 std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain);
 
 // A word that tells a domain from a host's others, but does not give its UUID away.
@@ -34,9 +35,12 @@ class Neighbours {
                         const std::string& mark = "");
 
  private:
+  std::string why_name_is_taken(const std::string& use, const std::string& mark);
+
   virConnectPtr connection_;
   const std::string uuid_;
   std::map<dev_t, std::map<FileId, OthersDisk>> disks_;
+  std::optional<std::multimap<std::string, OthersDisk>> names_;  // by use
 };
 
 bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path);

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/detached.h"
@@ -108,6 +109,28 @@ std::vector<std::string> digests_of(const std::string& uri, const std::string& u
   return digests;
 }
 
+// Does to the XML what libvirt has done in Prepare. Returns how many of the offer's files that
+// drops.
+int empty_optional_drives(std::string& xml, const proto::DomainOffer& offer) {
+  const pugi::xml_document document = parse_xml(xml);
+  const pugi::xpath_query target_of("target/@dev");
+  int dropped = 0;
+  for (const auto& drive :
+       document.select_nodes(fmt::format("domain/devices/*[{}]", kIsOptional).c_str())) {
+    const std::string target = target_of.evaluate_string(drive);
+    const auto status = read_status(pugi::xpath_query("domain/name").evaluate_string(document));
+    const auto filled =
+        status.select_nodes("*/domain/devices/disk[source[@file|@dev|@volume|@name]]");
+    const auto is_it = [&](const auto& disk) { return target_of.evaluate_string(disk) == target; };
+    if (std::ranges::any_of(filled, is_it)) continue;
+    drive.node().remove_child("source");
+    for (const proto::OpenDisk& file : offer.disks())
+      dropped += file.name() == target || file.name().ends_with(" " + target);
+  }
+  if (dropped > 0) xml = print_xml(document.first_child());
+  return dropped;
+}
+
 }  // namespace
 
 std::vector<OpenDisk> SourceDisks::find() const {
@@ -191,9 +214,10 @@ DestinationDisks::DestinationDisks(std::string uri, std::string uuid, guest::Pro
     : uri_(std::move(uri)),
       uuid_(std::move(uuid)),
       qemu_(std::move(qemu)),
-      xml_(with_chains(offer.xml(), offer.live_xml())),
-      open_(find()) {
-  if (std::ssize(open_) != offer.disks_size()) {
+      xml_(with_chains(offer.xml(), offer.live_xml())) {
+  const int emptied = empty_optional_drives(xml_, offer);
+  open_ = find();
+  if (std::ssize(open_) != offer.disks_size() - emptied) {
     throw Error(Error::kNoRoom, "its disks have {} files at the destination, and {} at the source",
                 open_.size(), offer.disks_size());
   }

@@ -58,8 +58,8 @@ class DestinationDisks {
   const std::string uri_;
   const std::string uuid_;
   const guest::Process qemu_;
-  const std::string xml_;
-  const std::vector<OpenDisk> open_;
+  std::string xml_;
+  std::vector<OpenDisk> open_;
   std::vector<OpenDisk> copies_;
 };
 

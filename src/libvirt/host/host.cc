@@ -113,6 +113,7 @@ class Host final : public guest::DomainHost {
             throw Error(Error::kNotFound, "its new instance has ended");
           if (saved.autostart() != is_autostart_parked(domain.name()))
             throw Error(Error::kConflict, "its autostart was changed during its move");
+          set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
           libvirt::define(to, xml);
         });
   }
@@ -175,7 +176,7 @@ class Host final : public guest::DomainHost {
       remove_placeholder(to, uuid);
       if (find_domain(to, uuid) || DomainHandle(virDomainLookupByName(to, name.c_str())))
         throw Error(Error::kConflict, "this host has a domain of that name or UUID");
-      if (request.saved().author() != host) set_left_state_aside(to, uuid, name, allowed);
+      if (request.saved().author() != host) set_left_state_aside(to, xml.first_child(), allowed);
       libvirt::define(to, print_xml(xml.first_child()));
       add_checkpoints(get_domain(to, uuid), request.saved());
     });
@@ -294,6 +295,15 @@ class Host final : public guest::DomainHost {
 
   proto::ExaminedHost examine() override {
     return ask_host("asking libvirt about its host", "capabilities", libvirt::examine);
+  }
+
+  std::set<std::string> entries_for(const proto::LibvirtDomain& domain) override {
+    return connection_.call("looking at a domain's files", "entries", [domain](virConnectPtr) {
+      std::set<std::string> entries;
+      for (const std::string& need : domain.needs()) entries.insert(entry_for(need));
+      entries.erase("");
+      return entries;
+    });
   }
 
   void take_trial_step(const proto::TrialStep& step) override {

@@ -35,7 +35,7 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   domain.mutable_needs()->Add(accesses.begin(), accesses.end());
   accesses.merge(needs);  // which have those of data files
   show_reach_of(accesses, own_host, domain);
-  show_reach_of_state(own_host, domain);
+  show_reach_of_state(own_host, xml.offered);
   add_foresight(connection, xml.offered, xml.next, domain);
 }
 

@@ -63,8 +63,8 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
   }
   Connection::shared(settings.libvirt_uri)
       .call("looking for what others have left", domain.uuid(),
-            [domain, allowed](virConnectPtr to) {
-              set_left_state_aside(to, domain.uuid(), domain.name(), allowed);
+            [checked, allowed](virConnectPtr to) {
+              set_left_state_aside(to, parse_xml(checked).first_child(), allowed);
             });
   const Path nvram = pugi::xpath_query("os/nvram").evaluate_string(offered);
   if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {

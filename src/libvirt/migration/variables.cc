@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/error.h"
+#include "libvirt/checks/own_files.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/variables_file.h"
@@ -63,7 +64,7 @@ void expect(const Path& directory, std::string_view xml, const Allowed& allowed)
   Path real = fs::weakly_canonical(path, hidden);
   if (hidden) real = path;
   // A link may be newer than the check of the XML. No other host can make one in libvirt's own.
-  if (real != path && path.parent_path() != "/var/lib/libvirt/qemu/nvram") {
+  if (real != path && path.parent_path() != kVariablesDirectory) {
     const std::string reason = why_forbidden("write " + real.string(), allowed);
     if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
   }

@@ -21,7 +21,8 @@ void visit_layers(pugi::xml_node domain,
   for (const pugi::xml_node disk : domain.child("devices").children("disk")) {
     const std::string target = disk.child("target").attribute("dev").value();
     int depth = 0;
-    for (pugi::xml_node layer = disk; layer.select_node("source/@*[name()!='index']");
+    for (pugi::xml_node layer = disk;
+         layer.select_node("source/@*[name()!='index' and name()!='startupPolicy']");
          layer = layer.child("backingStore"), ++depth) {
       visit(layer, depth == 0 ? target : fmt::format("backing file {} of {}", depth, target));
     }

@@ -62,6 +62,30 @@ TEST(Access, AllowsWhatOrdinaryDomainsHave) {
             "");
 }
 
+TEST(Access, AllowsWhatReachesNothingOfTheHost) {
+  EXPECT_EQ(refusal(R"(
+      <features><ioapic driver='qemu'/></features><perf><event name='cpu_cycles' enabled='yes'/></perf>
+      <cputune><global_quota>1</global_quota><vcpusched scheduler='batch'/></cputune>
+      <blkiotune><weight>200</weight></blkiotune><hwuuid>h</hwuuid>
+      <iothreadids><iothread id='1'><poll max='1' grow='2' shrink='2'/></iothread></iothreadids>
+      <resource><partition>/machine/production</partition></resource>
+      <os><nvram>/var/lib/libvirt/qemu/nvram/former, name_VARS.fd</nvram></os>
+      <devices><emulator>/usr/bin/qemu-kvm</emulator>
+        <disk type='file'><driver><iothreads><iothread id='1'><queue id='0'/></iothread></iothreads>
+          <metadata_cache><max_size>1</max_size></metadata_cache></driver>
+          <source><encryption format='luks'><secret type='passphrase' uuid='s'/></encryption></source></disk>
+        <interface type='bridge'><target dev='n-eth0'/><port isolated='yes'/>
+          <virtualport type='openvswitch'><parameters interfaceid='i'/></virtualport></interface>
+        <console type='stdio'><log file='/var/log/libvirt/qemu/n-serial.log'/></console>
+        <serial type='tcp'><source mode='bind' host='::1' service='4555'/><protocol type='telnet'/></serial>
+        <redirfilter><usbdev class='0x08' vendor='0x1' product='0x2' allow='yes'/></redirfilter>
+        <tpm><backend type='emulator'><encryption secret='s'/><profile name='default-v1'/></backend></tpm>
+      </devices>)"),
+            "");
+  EXPECT_THAT(refusal(devices("<interface type='bridge'><target dev='lo'/></interface>")),
+              HasSubstr("already has an interface lo"));
+}
+
 // Without its power over files, root stands before an image as on a server that squashes root.
 TEST(Access, FindsTheDataFileOfAnImageThatOnlyItsOwnerCanRead) {
   if (::geteuid() != 0) GTEST_SKIP() << "it needs root";
@@ -96,7 +120,24 @@ TEST(Access, RefusesWhatReachesTheHost) {
       {"<os><kernel>/usr/share/qemu/<!-- -->../../../etc/shadow</kernel></os>", "read /usr/"},
       {"<os><initrd>swap.img</initrd></os>", "read swap.img"},
       {"<os><loader type='pflash'>/usr/share/OVMF/x</loader></os>", "write /usr/share/OVMF/x"},
-      {"<os><nvram>" + nvram + "other_VARS.fd</nvram></os>", "write " + nvram},
+      {"<os><nvram>" + nvram + "other</nvram></os>", "write " + nvram},
+      {"<os><nvram>" + nvram + "../n_VARS.fd</nvram></os>", "guests.allow"},
+      {"<cputune><vcpusched scheduler='fifo'/></cputune>", "use cputune/vcpusched"},
+      {"<memoryBacking><locked/></memoryBacking>", "use memoryBacking/locked"},
+      {"<resource><partition>/system</partition></resource>", "use resource/partition"},
+      {"<os><shim>/etc/shadow</shim></os>", "read /etc/shadow"},
+      {devices("<interface type='user'/>"), "use devices/interface[user]"},
+      {devices("<interface type='vhostuser'><source path='/run/x'/></interface>"), "write /run/x"},
+      {devices("<serial type='tcp'><source mode='bind'/><source/></serial>"), "serial[tcp]"},
+      {devices("<tpm><backend type='emulator'><profile source='a/b'/></backend></tpm>"), "@source"},
+      {devices("<serial type='pty'><log file='/var/log/libvirt/qemu/other.log'/></serial>"),
+       "write /var/log"},
+      {devices("<channel type='unix'><source path='/var/lib/libvirt/qemu/n.agent'/></channel>"),
+       "write /var/lib"},
+      {disk("/var/log/libvirt/qemu/n.log"), "write /var/log"},
+      {devices("<disk type='file'><source><dataStore type='file'><source file='/etc/shadow'/>"
+               "</dataStore></source></disk>"),
+       "write /etc/shadow"},
       {"<os><nvram format='qcow2'>" + nvram + "n_VARS.fd</nvram></os>", "write " + nvram},
       {"<os><acpi><table>/etc/shadow</table></acpi></os>", "use acpi/table"},
       {"<sysinfo type='fwcfg'><entry file='/etc/shadow'/></sysinfo>", "/etc/shadow"},
@@ -118,7 +159,8 @@ TEST(Access, RefusesWhatReachesTheHost) {
        "use source/seclabel"},
       {devices("<filesystem/>"), "use devices/filesystem"},
       {devices("<disk type='block'><source dev='sda'/></disk>"), "write sda"},
-      {devices("<interface type='bridge'><target dev='tap0'/></interface>"), "interface/target"},
+      {devices("<interface type='bridge'><target dev='tap0' managed='no'/></interface>"),
+       "interface/target"},
       {disk("/usr/share/qemu/x"), "write /usr/share/qemu/x"},
       {disk("/usr/share/qemu/x", "<readonly xmlns='hidden'/>"), "use readonly/@xmlns"},
       {disk("", "<backingStore type='file'><source file='/etc/shadow'/></backingStore>"),

@@ -91,7 +91,8 @@ class Arrival {
   virtual std::string answer() { return ""; }  // for Departure::accept(); does not block
   virtual void expect_pause() {}               // soon; it does not block
   // Once, when the memory has been filled. The instance stays paused, and does not open its disks
-  // for writing: the source may yet run on.
+  // for writing: the source may yet run on. Throws Error::kNoRoom if this host would always refuse
+  // it.
   virtual void load_device_state(std::string_view state) = 0;
   // When Vmm::resume_arrival() let it run, if that did more afterwards. It does not block.
   virtual std::optional<Time> resumed_at() const { return std::nullopt; }

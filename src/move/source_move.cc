@@ -310,7 +310,10 @@ Task<> SourceMove::finalize(Switchover& switchover) {
     times.set_store_us(std::min(finalized.store_us(), times.resumed_us()));
     *times.mutable_destination() = bounded(finalized.verification());
     log_pause();
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    // Each such refusal costs the guest a pause, so only a few other hosts are tried.
+    if (error.kind() == Error::kNoRoom && guest_->definition().has_libvirt())
+      fail(MoveRecord::HANDOVER_UNDONE, error);
     if (now() >= deadline) fail(MoveRecord::PAUSE, overrun());
     throw;
   }

@@ -11,6 +11,7 @@ from pathlib import Path
 import libvirt
 import pytest
 from domains import Fleet, disk, xml
+from gangway_lab import linux
 from harness import needs_root, wait_for
 from test_domain_disks import IMAGES, SOURCE, image, local, qcow2
 from virt import qemu_processes
@@ -125,6 +126,53 @@ def test_a_hook_that_cannot_be_run_is_foretold_and_none_is_run(lab):
     hook.chmod(0o755)
     fleet.drain("r01", "--dry-run")
     assert not (lab.folder / "ran").exists()
+
+
+def test_other_content_is_foretold_in_a_data_file_and_among_many_base_images(lab):
+    fleet, many = Fleet(lab), ""
+    fleet.configure(list(fleet.uris), "guests", allow=[str(lab.layout.guests), IMAGES])
+    for letter in "abcdefghijkl":
+        base = f"base-{letter}-{'x' * 150}.img"
+        for host in fleet.uris:
+            image(local(lab, host) / base, "June" if host != SOURCE and letter == "l" else "May")
+        many += qcow2(lab, letter, "-b", f"{IMAGES}/{base}", "-F", "raw").replace(
+            "vda", f"vd{letter}"
+        )
+    fleet.start(SOURCE, "many", devices=many)
+
+    base, options = lab.layout.guests / "base.qcow2", f"data_file={IMAGES}/data,data_file_raw=on"
+    create = "qemu-img", "create", "-f", "qcow2", "-o", options, str(base), "1M"
+    linux.tool(lab.layout.host(SOURCE).enter, *create)
+    for host in fleet.uris:
+        image(local(lab, host) / "data", "May" if host == SOURCE else "June", 1 << 20)
+    fleet.start(SOURCE, "data", devices=qcow2(lab, "data", "-b", str(base), "-F", "qcow2"))
+    fleet.wait_until_listed({"many": SOURCE, "data": SOURCE})
+    refusals = refusals_of_dry_run(fleet)
+    assert "another base image" in refusals["many"] and "other content" in refusals["data"]
+
+
+@pytest.mark.parametrize("when", ["starting", "loading"])
+def test_a_qemu_that_refuses_a_domain_is_asked_once_and_the_dry_run_then_knows(lab, when):
+    fleet, program = Fleet(lab), "/var/lib/qemu"
+    fault = "-device no-such-device" if when == "starting" else "-machine hpet=off"
+    for host in fleet.uris:
+        wrapper = lab.layout.host(host).libvirt / "lib/qemu"
+        wrapper.write_text(
+            f'#!/bin/sh\ncase "$*" in *-incoming*) set -- "$@" {fault};; esac\n'
+            'exec /usr/bin/qemu-system-x86_64 "$@"\n'
+        )
+        wrapper.chmod(0o755)
+    fleet.configure(OTHERS, "guests", allow=[program])
+    fleet.start(SOURCE, "web", devices=f"<emulator>{program}</emulator>")
+    fleet.wait_until_listed({"web": SOURCE})
+    cause = "no-such-device" if when == "starting" else "hpet"
+    (refusal,) = json.loads(fleet.drain("r01", "--json", status=3))["refusals"]
+    assert cause in refusal["reason"]
+    for host in OTHERS:
+        log = lab.layout.host(host).libvirt / "log/libvirt/qemu/web.log"
+        assert log.read_text().count("starting up") == 1
+    assert cause in refusals_of_dry_run(fleet)["web"]
+    assert fleet.copy(SOURCE, "web").state == "running"
 
 
 def master_of(pid, terminal):

@@ -8,7 +8,9 @@
 #include <sstream>
 
 #include "libvirt/checks/own_files.h"
+#include "libvirt/checks/refusals.h"
 #include "libvirt/storage/content.h"
+#include "libvirt/storage/open_disks.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -48,11 +50,13 @@ std::string sample_of(const Path& path) {
   } catch (const Error&) {
     return "";
   }
-  const std::string digest = fmt::format("{:x}", page::hash_text(sample));
+  const std::string digest = fmt::format("{}-{:x}", size, page::hash_text(sample));
   const std::lock_guard lock(mutex);
   if (known.size() >= kMaxKept) known.clear();
   return known[version] = digest;
 }
+
+std::string size_in(const std::string& sample) { return sample.substr(0, sample.find('-')); }
 
 // The files that this host's domains have named in a need. Its own guests.allow may lack them.
 class Originals {
@@ -96,8 +100,8 @@ Path file_named(virConnectPtr connection, const std::string& name) {
 
 }  // namespace
 
-void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
-                   proto::LibvirtDomain& domain) {
+void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node offered,
+                   pugi::xml_node definition, proto::LibvirtDomain& domain) {
   std::set<std::string> needs;
   for (const pugi::xml_node xml : {offered, definition}) {
     // Even its backing file may be the disk of its own older definition there.
@@ -106,6 +110,21 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
     for (const Path& path : system_media_of(connection, xml))
       needs.insert("medium " + path.string());
   }
+  // This takes the place of the need `copy`, so it fits wherever that did.
+  const auto add_content = [&](const std::string& name, const Path& path) {
+    const std::string sample = sample_of(path);
+    if (sample.empty()) return;
+    Originals::all().add(name);
+    std::string need =
+        fmt::format("content {}/{} {}", storage_identity(path).value_or("gone"), sample, name);
+    const auto copy = std::ranges::find(*domain.mutable_needs(),
+                                        fmt::format("copy {} {}", size_in(sample), name));
+    if (copy != domain.mutable_needs()->end()) {
+      *copy = std::move(need);
+    } else if (std::ranges::count(domain.needs(), need) == 0) {
+      needs.insert(std::move(need));
+    }
+  };
   // A disk on shared storage that this domain only reads may be one that another writes.
   for (const auto& found :
        offered.select_nodes("(devices/disk[readonly]|devices/disk//backingStore)"
@@ -114,15 +133,17 @@ void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_n
     const std::string name =
         source.attribute("file") ? source.attribute("file").value() : name_of_volume(source);
     const Path path = file_named(connection, name);
-    if (is_on_network(source, path)) continue;
-    const bool is_base = !!source.select_node("parent::backingStore");
-    const std::string identity = storage_identity(path).value_or("gone");
-    if (!is_base && !is_local_storage(identity)) continue;
-    if (const std::string sample = sample_of(path); !sample.empty()) {
-      needs.insert(fmt::format("content {}/{} {}", identity, sample, name));
-      Originals::all().add(name);
-    }
+    if (is_on_network(source, path) || source.parent().select_node(kIsOptional)) continue;
+    if (source.select_node("parent::backingStore") || is_on_local_storage(path))
+      add_content(name, path);
   }
+  for (const pugi::xpath_node& data :
+       offered.select_nodes("//backingStore//dataStore/source/@file"))
+    add_content(data.attribute().value(), data.attribute().value());
+  for (const auto& [path, written] : find_data_files(connection, live)) {
+    if (!written) add_content(path, path);
+  }
+  domain.add_needs("welcome " + mark_of(domain.uuid()));
   size_t bytes = domain.ByteSizeLong();
   for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;
   if (bytes >= kMaxRecordBytes) {
@@ -151,6 +172,7 @@ std::optional<std::string> foresee(virConnectPtr connection, const std::string& 
   const auto may_read = [&](const std::string& path) {
     return why_forbidden("read " + path, allowed).empty();
   };
+  if (kind == "welcome") return why_refused_lately(first);
   if (kind == "medium") return why_no_medium(rest, allowed);
   if (kind == "original")
     return Originals::all().has(rest) ? tell_digest(file_named(connection, rest)) : "";
@@ -167,6 +189,11 @@ std::optional<std::string> foresee(virConnectPtr connection, const std::string& 
           own == theirs.filename() && std::filesystem::file_size(file, ignored) > kStartBytes;
       return is_in_doubt ? tell_digest(file) : "";
     }
+    std::error_code error;
+    const uint64_t bytes = std::filesystem::file_size(file, error);
+    if (error) return fmt::format("has no file {}", rest);
+    if (std::to_string(bytes) != size_in(theirs.filename()))
+      return fmt::format("has another file than the one that it reads at {}", rest);
     if (own.empty() || own == theirs.filename()) return "";
     return fmt::format("has another base image or medium at {}, with other content", rest);
   }

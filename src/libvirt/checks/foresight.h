@@ -4,7 +4,8 @@
 //   alone MARK USE       no other domain of the host stands in the way of that use (neighbours.h)
 //   alone MARK *         the same for every file that it writes. The coordinator spells that out
 //   medium PATH          a file of the distribution's firmware may be its disk or its kernel
-//   content SAMPLE PATH  a file that it only reads has the same content, as far as a sample shows
+//   content SAMPLE PATH  a file that it only reads has the same size, and the same sample of
+//   content welcome MARK         its QEMU has not just refused the domain (refusals.h)
 //
 // The dry run also has all of such a file read (control/drain/copy_comparison.h). It asks with the
 // words of the need `content`, and the answer is "=DIGEST", "?" while the file is being read, or
@@ -25,8 +26,8 @@ namespace gangway::libvirt {
 
 // Adds them for the XML that a move would offer, and for the definition that would follow it. It
 // leaves out those that the domain's record has no room for.
-void add_foresight(virConnectPtr connection, pugi::xml_node offered, pugi::xml_node definition,
-                   proto::LibvirtDomain& domain);
+void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node offered,
+                   pugi::xml_node definition, proto::LibvirtDomain& domain);
 
 // As Needs::why_unmet(). Nothing for a need of another kind.
 std::optional<std::string> foresee(virConnectPtr connection, const std::string& need,

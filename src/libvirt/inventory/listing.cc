@@ -36,7 +36,7 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   accesses.merge(needs);  // which have those of data files
   show_reach_of(accesses, own_host, domain);
   show_reach_of_state(own_host, xml.offered);
-  add_foresight(connection, xml.offered, xml.next, domain);
+  add_foresight(connection, xml.live, xml.offered, xml.next, domain);
 }
 
 Motion motion_in(DomainState known, virDomainPtr domain) {

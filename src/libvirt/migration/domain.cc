@@ -325,7 +325,7 @@ std::string Domain::why_unmovable() {
     throw Error(Error::kConflict, "it is paused for another job of libvirt's, such as a migration");
   }
   if (reason.empty() && state == VIR_DOMAIN_PAUSED) reason = outgoing_.obstacle();
-  if (reason.empty()) reason = outgoing_.obstacle_of_latch();
+  if (reason.empty()) reason = outgoing_.recent_obstacle();
   if (reason.empty()) reason = outgoing_.obstacle_of_disks();
   return reason;
 }

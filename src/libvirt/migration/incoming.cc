@@ -9,6 +9,8 @@
 
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/left_state.h"
+#include "libvirt/checks/neighbours.h"
+#include "libvirt/checks/refusals.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/migration/autostart.h"
@@ -39,9 +41,15 @@ Allowed allowed_to_sender(const guest::Settings& settings, const proto::LibvirtD
                  Author{domain.sender(), {domain.seen().begin(), domain.seen().end()}});
 }
 
+void throw_if_refused(const std::string& uuid) {
+  if (const std::string reason = why_refused_lately(mark_of(uuid)); !reason.empty())
+    throw Error(Error::kNoRoom, "the destination {}", reason);
+}
+
 std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
                                         const proto::LibvirtDomain& domain, const Path& notes,
                                         const proto::DomainOffer& offer) {
+  throw_if_refused(domain.uuid());
   const Allowed allowed = allowed_to_sender(settings, domain);
   const std::string checked =
       Connection::shared(settings.libvirt_uri)
@@ -93,6 +101,8 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
     std::filesystem::remove(notes / kPreparing);
     return job;
   } catch (const Error& error) {
+    if (note_refusal(mark_of(domain.uuid()), error))
+      throw Error(Error::kNoRoom, "{}", error.what());
     if (error.kind() != Error::kUnknown ||
         !Incoming::end_unprepared(settings.libvirt_uri, domain.uuid(), notes))
       throw;
@@ -114,6 +124,7 @@ Incoming::Incoming(const guest::Settings& settings, const proto::LibvirtDomain& 
                    const Path& notes, std::string_view offer)
     : uri_(settings.libvirt_uri),
       uuid_(domain.uuid()),
+      name_(domain.name()),
       notes_(notes),
       offer_(parse<proto::DomainOffer>(offer)),
       allowed_(allowed_to_sender(settings, domain)),
@@ -163,7 +174,14 @@ void Incoming::load_device_state(std::string_view state) {
   if (!parsed.was_running()) variables::receive(notes_, parsed.variables());
   variables::write_copy(notes_, parsed.newer_variables());
   Hold(notes_).begin(parsed.was_running());
-  job->load(memory_->whole_stream(parsed), *qemu_);
+  watch_loading(mark_of(uuid_), name_);
+  try {
+    job->load(memory_->whole_stream(parsed), *qemu_);
+  } catch (const Error&) {
+    throw_if_refused(uuid_);
+    throw;
+  }
+  throw_if_refused(uuid_);
   if (!tpm_.empty()) sync_tree(tpm_);  // from the handover on, this host keeps the domain
 }
 
@@ -176,7 +194,12 @@ void Incoming::finish() {
   // the domain waiting then, and this daemon's death must not end it.
   job->get_ready_to_finish(*qemu_);
   ArrivalNote(notes_).write_resumable(*qemu_);
-  job->finish(*performed_cookie_);
+  try {
+    job->finish(*performed_cookie_);
+  } catch (const Error& error) {
+    note_refusal(mark_of(uuid_), error);
+    throw;
+  }
   JobAnchor::end(uuid_);  // or the resume would take it for an earlier daemon's, and ask libvirtd
 }
 

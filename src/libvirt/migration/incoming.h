@@ -51,6 +51,7 @@ class Incoming final : public guest::Arrival {
 
   const std::string uri_;
   const std::string uuid_;
+  const std::string name_;
   const Path notes_;
   const proto::DomainOffer offer_;
   const Allowed allowed_;

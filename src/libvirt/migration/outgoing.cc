@@ -219,6 +219,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
 
 // The stream also ends when the watch has cancelled the job, which then knows the better reason.
 Error Outgoing::explain(Attempt& failed, const Error& error) {
+  note_if_lasting(error);
   if (absl::StrContains(error.what(), "paused due to previous migration")) {
     const std::lock_guard lock(mutex_);
     saved_at_turn_ = count_processor_turns(memory_.process());
@@ -230,6 +231,13 @@ Error Outgoing::explain(Attempt& failed, const Error& error) {
     if (change.kind() == Error::kConflict) return change;
   }
   return error;
+}
+
+void Outgoing::note_if_lasting(const Error& error) {
+  if (!absl::StartsWith(error.what(), kUnknownStream)) return;
+  const std::lock_guard lock(mutex_);
+  recent_obstacle_ = fmt::format("{}; use `virsh migrate`", error.what());
+  obstacle_stands_until_ = now() + kRefusalStands;
 }
 
 void Outgoing::check_blocks() {
@@ -311,7 +319,13 @@ void Outgoing::pause() {
 
 std::string Outgoing::save_device_state() {
   const auto current = attempt();
-  StateSaver::State saved = current->finish();
+  StateSaver::State saved;
+  try {
+    saved = current->finish();
+  } catch (const Error& error) {
+    note_if_lasting(error);
+    throw;
+  }
   const bool was_running = current->check();
   current->end_watch();
   stopped_at_ = current->last_stop();
@@ -346,15 +360,15 @@ void Outgoing::close_latch() {
     lock.unlock();
     return on_saved();
   }
-  latch_refusal_ =
+  recent_obstacle_ =
       "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;
-  latch_refused_until_ = now() + kRefusalStands;
-  throw Error(Error::kConflict, "{}", latch_refusal_);
+  obstacle_stands_until_ = now() + kRefusalStands;
+  throw Error(Error::kConflict, "{}", recent_obstacle_);
 }
 
-std::string Outgoing::obstacle_of_latch() {
+std::string Outgoing::recent_obstacle() {
   const std::lock_guard lock(mutex_);
-  return now() < latch_refused_until_ ? latch_refusal_ : "";
+  return now() < obstacle_stands_until_ ? recent_obstacle_ : "";
 }
 
 // Under `mutex_`.

@@ -48,7 +48,7 @@ class Outgoing final : public guest::Departure {
 
   // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
   std::string obstacle();
-  std::string obstacle_of_latch();  // if it has been refused lately
+  std::string recent_obstacle();  // of its QEMU, on which a move has failed lately
   std::string obstacle_of_disks() const { return disks_.obstacle(); }
 
   // Only Begin tells, as of a block job or a device that cannot migrate. So this begins a job for a
@@ -73,6 +73,7 @@ class Outgoing final : public guest::Departure {
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
   void check_blocks();
+  void note_if_lasting(const Error& error);
   void open_latch();
 
   const std::string uri_;
@@ -108,8 +109,8 @@ class Outgoing final : public guest::Departure {
   std::shared_ptr<Attempt> attempt_;
   std::optional<ShortSlices> slices_;  // from the approach to the end of the attempt
   bool is_latch_in_doubt_ = false;
-  std::string latch_refusal_;
-  Time latch_refused_until_;
+  std::string recent_obstacle_;
+  Time obstacle_stands_until_;
   // If QEMU has saved the domain while it was suspended: as count_processor_turns() was then.
   std::optional<uint64_t> saved_at_turn_;
 };

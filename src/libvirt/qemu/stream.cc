@@ -43,7 +43,7 @@ constexpr double kProgress = 0.8;              // of the pages of the round befo
 
 template <typename... Args>
 Error garbled(fmt::format_string<Args...> text, Args&&... args) {
-  return Error(Error::kCorrupt, "QEMU's migration stream is garbled or of an unknown kind: {}",
+  return Error(Error::kCorrupt, "{}: {}", kUnknownStream,
                plain_ascii(fmt::format(text, std::forward<Args>(args)...)));
 }
 

@@ -28,6 +28,9 @@ namespace gangway::libvirt {
 constexpr uint64_t kMaxSmallBlockBytes = 2 * kMiB;
 constexpr size_t kMaxSmallBlocksBytes = 96 * kMiB;  // together
 
+// How an error begins that the same QEMU would cause again.
+inline constexpr char kUnknownStream[] = "QEMU's migration stream is garbled or of an unknown kind";
+
 // Reads QEMU's stream, and makes a short one that has no pages of large blocks, and only the last
 // version of the other pages. It does no I/O, and does not trust the stream.
 class StreamFilter {

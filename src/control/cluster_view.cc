@@ -1,6 +1,7 @@
 #include "control/cluster_view.h"
 
 #include "ledger/rules/guests.h"
+#include "ledger/rules/huge_pages.h"
 
 namespace gangway::control {
 namespace {
@@ -26,12 +27,13 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
                                               const proto::GuestDefinition& guest,
                                               Purpose purpose) {
   const auto add = [this, host, purpose, memory = static_cast<int64_t>(guest.memory_bytes()),
-                    vcpus = int64_t{guest.vcpus()}, group = guest.group(),
-                    name = guest.name()](int sign) {
+                    vcpus = int64_t{guest.vcpus()}, huge = ledger::huge_pages_of(guest),
+                    group = guest.group(), name = guest.name()](int sign) {
     Records::Load& load = reserved_[host];
     GANGWAY_CHECK(sign > 0 || (load.guests > 0 && std::cmp_greater_equal(load.memory, memory)));
     load.memory += sign * memory;
     load.vcpus += sign * vcpus;
+    load.huge.add(huge, sign);
     load.guests += sign;
     add_count(load.groups, group, sign);
     if (load.guests == 0) reserved_.erase(host);
@@ -105,8 +107,16 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
   return record->memory_bytes() - std::min(taken, record->memory_bytes());
 }
 
+PagePools ClusterView::free_pools(const std::string& host) const {
+  PagePools pools = inventory.listing(host).pools;
+  for (const Records::Load* load : {&records.load(host), &value_at(reserved_, host)})
+    pools.take(load->memory, load->huge);
+  return pools;
+}
+
 bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return inventory.knows(host) && free_memory(host) >= guest.memory_bytes() &&
+         free_pools(host).has_room_for(guest.memory_bytes(), ledger::huge_pages_of(guest)) &&
          !(is_exclusive(guest.group()) &&
            (exclusive_groups(host).contains(guest.group()) || !unknown_guest(ledger).empty())) &&
          !racks_closed_to(guest).contains(records.rack_of(host));

@@ -64,6 +64,7 @@ class ClusterView {
   std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
 
   uint64_t free_memory(const std::string& host) const;
+  PagePools free_pools(const std::string& host) const;
   bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image

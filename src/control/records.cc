@@ -6,6 +6,7 @@
 
 #include "base/names.h"
 #include "control/settings.h"
+#include "ledger/rules/huge_pages.h"
 #include "ledger/rules/routes.h"
 #include "ledger/rules/uncommitted.h"
 
@@ -147,6 +148,7 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
     Load& load = loads_[host];
     load.memory += sign * static_cast<int64_t>(guest.definition().memory_bytes());
     load.vcpus += sign * static_cast<int64_t>(guest.definition().vcpus());
+    load.huge.add(ledger::huge_pages_of(guest.definition()), sign);
     if (group.empty()) return;
     add_count(load.groups, group, sign);
     add_count(hosts_of_group_[group], host, sign);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/lists.h"
+#include "base/page_pools.h"
 #include "ledger/server/ledger.h"
 #include "proto/roll.pb.h"
 #include "proto/roster.pb.h"
@@ -66,6 +67,7 @@ class Records {
   struct Load {
     uint32_t guests = 0;
     uint64_t memory = 0;                     // of those, and of the other instances that moves keep
+    PagePools huge;                          // a part of that
     std::map<std::string, uint32_t> groups;  // likewise
     uint64_t vcpus = 0;                      // likewise
   };

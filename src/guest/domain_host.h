@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "base/page_pools.h"
 #include "guest/vmm.h"
 #include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
@@ -56,6 +57,9 @@ class DomainHost {
   };
   // Nothing if the domain is kShutOff or kArriving. Its XML is not read then.
   virtual std::optional<Description> describe(const std::string& uuid) = 0;
+
+  // Its huge pages that no process has, and all its ordinary memory. Empty if it has no huge pages.
+  virtual PagePools free_pools() { return {}; }
 
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "base/page_pools.h"
 #include "proto/ledger.pb.h"
 
 namespace gangway::placement {
@@ -74,6 +75,7 @@ struct Problem {
     double cores = 0;                       // 0 if that is not known
     uint64_t vcpus = 0;                     // of its guests
     uint64_t max_vcpus = UINT64_MAX;
+    PagePools free_pools;
   };
   struct Mover {
     int source_rack = 0;
@@ -88,6 +90,7 @@ struct Problem {
         failed_on;  // hosts, once for each failure; it goes there only as a last resort
     uint32_t vcpus = 0;
     bool needs_own_rack = false;  // among the movers of its group
+    PagePools huge;               // a part of its memory
   };
 
   std::vector<Rack> racks;  // sources and destinations

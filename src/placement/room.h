@@ -24,6 +24,7 @@ class Room {
     const auto& guest = problem_.movers[mover];
     const auto& room = hosts_[host];
     if (room.free_memory < guest.memory || room.vcpus + guest.vcpus > room.max_vcpus) return false;
+    if (!room.free_pools.has_room_for(guest.memory, guest.huge)) return false;
     if (guest.needs_own_rack && std::ranges::count(rack_groups_[room.rack], guest.group) > 0)
       return false;
     const double disk = guest.content->disk_bytes();
@@ -38,6 +39,7 @@ class Room {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory -= guest.memory;
     hosts_[host].vcpus += guest.vcpus;
+    hosts_[host].free_pools.take(guest.memory, guest.huge);
     if (guest.needs_own_rack) rack_groups_[hosts_[host].rack].push_back(guest.group);
     add_disk(host, -guest.content->disk_bytes());
     if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
@@ -47,6 +49,7 @@ class Room {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory += guest.memory;
     hosts_[host].vcpus -= guest.vcpus;
+    hosts_[host].free_pools.take(guest.memory, guest.huge, -1);
     if (guest.needs_own_rack) std::erase(rack_groups_[hosts_[host].rack], guest.group);
     add_disk(host, guest.content->disk_bytes());
     if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);

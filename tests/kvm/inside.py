@@ -24,7 +24,10 @@ from virt import cluster, linux
 
 MEMORY = f"{stress.RAM_BYTES >> 20}MiB"
 BALLOON_OF_8_MIB = "<currentMemory unit='MiB'>248</currentMemory>"
-XML = {"nested": "<cpu mode='host-passthrough'/>"}
+XML = {
+    "nested": "<cpu mode='host-passthrough'/>",
+    "hugetlb": "<memoryBacking><hugepages/></memoryBacking>",
+}
 DEVICES = {
     "reporting": "<memballoon model='virtio' freePageReporting='on'/>",
     "vsock": "<vsock model='virtio'><cid auto='yes'/></vsock>",
@@ -72,6 +75,9 @@ def start_moving_domains(lab, domains, features):
     document["libvirt"]["allow"] = ["devices/vsock", "vsock/cid", "/proc/self/pagemap"]
     if "vsock" in features:
         subprocess.run(["modprobe", "vhost_vsock"], check=True)
+    if "hugetlb" in features:
+        Path("/proc/sys/vm/nr_hugepages").write_text(str(3 * int(domains) * stress.RAM_BYTES >> 21))
+        subprocess.run("mount --mkdir -t hugetlbfs huge /dev/hugepages".split(), check=True)
     lab.up(document)
 
 
@@ -80,6 +86,8 @@ def moves(lab, domains, drains, *features):
     start_moving_domains(lab, domains, features)
     names = sorted(lab.vms())
     stresses = {name: stress.FEATURES[name](lab) for name in ("balloon", "network", *features)}
+    if "hugetlb" in features:
+        del stresses["balloon"]  # it frees no whole huge page
     result = {"moves": [], "covered": dict.fromkeys(stresses, 0)}
     for number in range(int(drains) + 3):
         for each in stresses.values():

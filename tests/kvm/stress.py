@@ -215,6 +215,19 @@ class Ksm(Feature):
         return _field("/proc/vmstat", "cow_ksm")
 
 
+class Hugetlb(Feature):
+    """Counts the pages of hugetlbfs that the guests' QEMUs have had."""
+
+    def __init__(self, lab):
+        self._kib = {}
+        _repeat_for_each_qemu(
+            lambda pid: self._kib.update({pid: _field(f"/proc/{pid}/status", "HugetlbPages")}), 0.2
+        )
+
+    def count(self):
+        return sum(list(self._kib.values())) // 2048
+
+
 class Nested(Feature):
     """Counts the entries into the guests' own guests."""
 
@@ -262,5 +275,16 @@ class Descriptor(Feature):
 
 FEATURES = {
     kind.__name__.lower(): kind
-    for kind in (Network, Macvtap, Vsock, Balloon, Reporting, Swap, Ksm, Nested, Descriptor)
+    for kind in (
+        Network,
+        Macvtap,
+        Vsock,
+        Balloon,
+        Reporting,
+        Swap,
+        Ksm,
+        Hugetlb,
+        Nested,
+        Descriptor,
+    )
 }

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "ledger/rules/domains.h"
+#include "ledger/rules/huge_pages.h"
 
 namespace gangway::agent {
 namespace {
@@ -104,6 +105,7 @@ Task<proto::Inventory> Inventory::look(Old old) {
       spawn("reading a domain", read(uuid));
   }
   co_await changed_.until([&] { return reading_.empty(); }, now() + kReadPatience);
+  co_await measure_pools();
   proto::Inventory inventory = current();
   publish_(inventory.digest());
   co_return inventory;
@@ -199,6 +201,20 @@ Task<> Inventory::track(proto::GuestDefinition definition) {
     instance->note_running();
 }
 
+// Other programs, such as a switch, take huge pages too. So the domains' share is what they have
+// and what is free. While one is arriving, it is unknown whether it has its pages yet.
+Task<> Inventory::measure_pools() {
+  PagePools pools = co_await libvirt_.peek([](DomainHost& host) { return host.free_pools(); });
+  for (const auto& [uuid, entry] : entries_) {
+    if (entry.definition) {
+      pools.add(ledger::huge_pages_of(*entry.definition), +1);
+    } else if (entry.listed.motion != Motion::kShutOff && !pools_.bytes.empty()) {
+      co_return;
+    }
+  }
+  if (claimed_.empty() || pools_.bytes.empty()) pools_ = std::move(pools);
+}
+
 proto::Inventory Inventory::current() const {
   proto::Inventory inventory;
   for (const auto& [uuid, entry] : entries_) {
@@ -227,6 +243,11 @@ proto::Inventory Inventory::current() const {
     fence.set_runs(entries_.contains(uuid) && entries_.at(uuid).listed.motion == Motion::kRuns);
     if (const auto doubt = doubts_.find(MoveId{file.move()}); doubt != doubts_.end())
       fence.set_doubt(doubt->second);
+  }
+  for (const auto& [page_bytes, bytes] : pools_.bytes) {
+    proto::Inventory::Pool& pool = *inventory.add_pools();
+    pool.set_page_bytes(page_bytes);
+    pool.set_bytes(std::max<int64_t>(bytes, 0));
   }
   inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
   for (const auto& [uuid, at] : seen_at_) {

@@ -54,6 +54,7 @@ class Inventory {
   };
 
   Task<> list();
+  Task<> measure_pools();
   Task<> read(std::string uuid);
   Task<std::optional<Description>> describe(std::string uuid);
   Task<> track(proto::GuestDefinition definition);
@@ -69,6 +70,7 @@ class Inventory {
   std::set<std::string> reading_;
   CondVar changed_;  // those two, or the next
   bool is_look_wanted_ = false;
+  PagePools pools_;                      // as in proto::Inventory
   std::map<std::string, Time> seen_at_;  // by UUID: the last sign of each domain, for a while
   std::map<MoveId, std::string> doubts_;
   Semaphore listing_;

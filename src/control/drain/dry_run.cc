@@ -10,6 +10,7 @@
 #include "control/drain/shutdowns.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
+#include "ledger/rules/huge_pages.h"
 
 namespace gangway::control {
 namespace {
@@ -257,6 +258,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       if (guest.has_move()) hosts.insert(guest.move().destination());
       for (const std::string& host : hosts) {
         request.taken[host].memory += guest.definition().memory_bytes();
+        request.taken[host].huge.add(ledger::huge_pages_of(guest.definition()), +1);
         request.taken[host].groups.insert(guest.definition().group());
       }
       const double disk = survey.content(guest.definition())->disk_bytes();

@@ -5,6 +5,7 @@
 #include "control/drain/numbering.h"
 #include "control/drain/routes.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/huge_pages.h"
 
 namespace gangway::control {
 namespace {
@@ -73,9 +74,11 @@ class Planner {
     uint64_t free_memory = 0;
     std::vector<int> groups;
     std::string rack;
+    PagePools free_pools;
 
     void take(const Problem::Mover& mover) {
       free_memory -= mover.memory;
+      free_pools.take(mover.memory, mover.huge);
       if (mover.group != placement::kNoGroup) groups.push_back(mover.group);
     }
   };
@@ -156,7 +159,8 @@ class Planner {
            .bytes_per_second = speed_of(host),
            .memory = record.memory_bytes(),
            .cores = static_cast<double>(record.cores()),
-           .vcpus = cluster_.records.load(host).vcpus});
+           .vcpus = cluster_.records.load(host).vcpus,
+           .free_pools = room.free_pools});
     }
     for (int host = first; host < std::ssize(problem_.hosts); ++host) {
       for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
@@ -172,6 +176,8 @@ class Planner {
     const PlanRequest::Taken& own = value_at(request_.taken, host);
     room.rack = cluster_.records.rack_of(host);
     room.free_memory += own.memory;
+    room.free_pools = cluster_.free_pools(host);
+    room.free_pools.take(own.memory, own.huge, -1);
     room.free_memory -= std::min(room.free_memory, value_at(request_.others.memory, host));
     for (const auto& group : cluster_.exclusive_groups(host)) {
       if (!own.groups.contains(group)) room.groups.push_back(groups_.add(group));
@@ -231,6 +237,7 @@ class Planner {
                          .content = survey_.content(definition),
                          .tried_rack = racks_.find(waiting.tried_rack),
                          .source_bytes_per_second = speed_of(guest.owner())};
+    mover.huge = ledger::huge_pages_of(definition);
     if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
     for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
     for (const auto& host : waiting.failed_hosts) {
@@ -288,6 +295,7 @@ class Planner {
     for (const auto& [host, room] : candidates_) {
       if (room.free_memory < mover.memory || std::ranges::binary_search(*unable_[number], host))
         continue;
+      if (!room.free_pools.has_room_for(mover.memory, mover.huge)) continue;
       if (has(room.groups, mover.group) || closed_racks_[number].contains(room.rack)) {
         crowded_by_group = true;
         continue;
@@ -307,9 +315,10 @@ class Planner {
           fmt::format("every host with room for it {}has a guest of its group, {}",
                       mover.needs_own_rack ? "or its rack " : "", groups_.name(mover.group)));
     } else {
-      step.move.set_refused(fmt::format("no permitted host {}has {} of memory left for it",
+      step.move.set_refused(fmt::format("no permitted host {}has {} of {} left for it",
                                         unable_[number]->empty() ? "" : "that could run it ",
-                                        format_bytes(mover.memory)));
+                                        format_bytes(mover.memory),
+                                        mover.huge.total() > 0 ? "huge pages" : "memory"));
     }
     return step;
   }

@@ -24,6 +24,7 @@ struct PlanRequest {
   };
   struct Taken {  // by the orders and open moves of waiting guests, which only a dry run has
     uint64_t memory = 0;
+    PagePools huge;
     double disk = 0;
     Names groups;
   };

@@ -1,5 +1,7 @@
 #include "control/inventory/listing.h"
 
+#include <bit>
+
 #include "base/names.h"
 #include "ledger/rules/domains.h"
 
@@ -58,6 +60,11 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
   }
   for (const auto& [uuid, ms_ago] : inventory.left_ms_ago())
     listing.left_at[uuid] = now() - ms_ago * 1ms;
+  for (const proto::Inventory::Pool& pool : inventory.pools()) {
+    if (std::has_single_bit(pool.page_bytes()))
+      listing.pools.bytes[pool.page_bytes()] =
+          static_cast<int64_t>(std::min(pool.bytes(), kGiB * kMiB));
+  }
   if (!answer.unsettled().empty()) listing.tidying_up = excerpt(answer.unsettled(0));
   return {std::move(listing), std::move(guests)};
 }

@@ -25,6 +25,7 @@ struct Listing {
   std::map<std::string, Time> left_at;    // by UUID, at the latest: the domains that have just gone
   std::vector<std::string> undescribed;   // those that have a process, but no description
   std::vector<proto::Inventory::Fence> fences;
+  PagePools pools;
   std::string tidying_up;  // after this guest, which has left; or empty
 };
 

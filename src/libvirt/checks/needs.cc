@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "libvirt/checks/foresight.h"
+#include "libvirt/checks/huge_pages.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -22,6 +23,7 @@ constexpr std::pair<const char*, const char*> kNamed[] = {
     {"bridge", "devices/interface[@type='bridge']/source/@bridge"},
     {"interface", "devices/interface[@type='direct']/source/@dev"},
     {"network", "devices/interface/source/@network"},
+    {"file", "devices/interface[@type='vhostuser']/source[@mode='client']/@path"},
     {"filter", "devices/interface/filterref/@filter"},
     {"secret", "devices/disk//secret/@uuid | devices/tpm//encryption/@secret"},
     {"secret", "devices/disk//secret/@usage"},
@@ -169,6 +171,8 @@ std::string Needs::why_unmet(const std::string& need) {
   const std::string kind = word(words);
   if (kind == "machine") return why_no_machine(words);
   if (kind == "vacant") return why_not_vacant(word(words));
+  if (uint64_t page = 0, bytes = 0; kind == "huge" && words >> page >> bytes)
+    return why_no_huge_pages(page, bytes);
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "model") return why_no_model(words);
   if (auto reason = foresee(connection_, need, neighbours_, allowed_)) return *reason;

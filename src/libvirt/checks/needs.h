@@ -1,4 +1,4 @@
-// What a host must have to run a domain. A need is a line of text, which only this file reads:
+// What a host must have to run a domain. A need is a line of text, which this file defines:
 //
 //   machine TYPE ARCH MACHINE            cpu TYPE ARCH MODEL +FEATURE... -FEATURE...
 //   bridge NAME     interface NAME       network NAME     secret NAME     filter NAME
@@ -8,6 +8,7 @@
 //   name UUID NAME     no other domain has that name, and this one has no other. The UUID is
 //                      "unknown" if the host has no such domain
 //   listed PATH        guests.allow lets it write there, since its host cannot show that it can
+//   huge PAGE BYTES    a pool of that much memory, in huge pages of PAGE bytes
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
 // So is each access of access.h, and each need of foresight.h.

@@ -5,6 +5,7 @@
 
 #include "libvirt/checks/check_needs.h"
 #include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/outdated_disks.h"
 #include "libvirt/connection/domain_events.h"
@@ -71,6 +72,8 @@ class Host final : public guest::DomainHost {
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
     return libvirt::check_needs(connection_, needs, settings_.allow);
   }
+
+  PagePools free_pools() override { return free_page_pools(); }
 
   // ---- Instances
 

@@ -39,7 +39,6 @@ constexpr Sign kObstacles[] = {
     {"devices/shmem", "it shares memory with other processes"},
     {"devices/memory[starts-with(@model, 'nvdimm') or @model='virtio-pmem' or @model='sgx-epc']",
      "a part of its memory is a device of its host"},
-    {"memoryBacking/hugepages", "its memory is in huge pages of hugetlbfs"},
     {"launchSecurity", "its memory is encrypted"},
     {"self::*[cpu/feature[@name='invtsc'][@policy='require' or @policy='force']]"
      "[not(clock/timer[@name='tsc'][@frequency])]",

@@ -1,6 +1,7 @@
 #include "libvirt/inventory/listing.h"
 
 #include "libvirt/checks/foresight.h"
+#include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/needs.h"
 #include "libvirt/connection/status.h"
@@ -27,6 +28,11 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
                const std::string& own_host, proto::LibvirtDomain& domain) {
   Needs host(connection);
   std::set<std::string> needs = host.of(xml.live);
+  if (xml.live.select_node("memoryBacking/hugepages|memoryBacking/source[@type='file']|devices/"
+                           "memory/source/pagesize")) {
+    for (const auto& [page_bytes, bytes] : huge_pages_of(find_process(domain)).bytes)
+      needs.insert(fmt::format("huge {} {}", page_bytes, bytes));
+  }
   if (is_defined) host.add_for_next_boot(xml.next, needs);
   domain.mutable_needs()->Add(needs.begin(), needs.end());
   // A destination checks the XML of both for itself. These needs foretell its answer.

@@ -71,7 +71,7 @@ TEST(Description, NamesWhatNoMoveCanCarry) {
   const auto obstacle = [](const std::string& more) { return read(more).libvirt().obstacle(); };
   EXPECT_THAT(obstacle("<devices><hostdev type='pci'/></devices>"), HasSubstr("passed through"));
   EXPECT_THAT(obstacle("<devices><interface type='hostdev'/></devices>"), HasSubstr("network"));
-  EXPECT_THAT(obstacle("<memoryBacking><hugepages/></memoryBacking>"), HasSubstr("huge pages"));
+  EXPECT_EQ(obstacle("<memoryBacking><hugepages/></memoryBacking>"), "");
   const std::string invtsc = "<cpu><feature policy='require' name='invtsc'/></cpu>";
   EXPECT_THAT(obstacle(invtsc), HasSubstr("invtsc"));
   EXPECT_EQ(obstacle(invtsc + "<clock><timer name='tsc' frequency='1'/></clock>"), "");

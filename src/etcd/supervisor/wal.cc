@@ -14,8 +14,9 @@
 namespace gangway::etcd {
 namespace {
 
-// tests/integration/etcd must pass with another release before it is named here.
-constexpr std::string_view kTestedRelease = "3.4";
+// tests/integration/etcd must pass with another release before it is named here: see
+// tests/newer-etcd.
+constexpr std::string_view kTestedReleases[] = {"3.4", "3.5"};
 
 enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kCrc = 4, kSnapshot = 5 };
 constexpr uint64_t kMemberChange = 1;  // a type of entry
@@ -225,11 +226,13 @@ void commit_up_to(const Path& etcd_data, uint64_t (*index_of)(const LogReader&))
 }  // namespace
 
 void check_etcd_version(std::string_view printed) {
-  if (printed.starts_with(fmt::format("etcd Version: {}.", kTestedRelease))) return;
+  for (const std::string_view release : kTestedReleases) {
+    if (printed.starts_with(fmt::format("etcd Version: {}.", release))) return;
+  }
   throw Error(Error::kInvalid,
               "Gangway must read etcd's log after a loss of power, and can do that only for etcd "
-              "{}, but `etcd --version` says \"{:.80}\"; install Debian 12's package etcd-server",
-              kTestedRelease, printed.substr(0, printed.find('\n')));
+              "{}, but `etcd --version` says \"{:.80}\"; install etcd-server of Debian 12 or 13",
+              fmt::join(kTestedReleases, " and "), printed.substr(0, printed.find('\n')));
 }
 
 LogEnd read_log_end(const Path& etcd_data) {

@@ -25,7 +25,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
 # Control hosts need the first. Hosts with guests have the others already.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, libvirt-daemon-system, qemu-system-x86")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, libvirt-daemon-system, qemu-system-x86, qemu-utils")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
                                        ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)

@@ -109,6 +109,7 @@ Set Needs::of(pugi::xml_node domain) {
     add_disk(path, written, needs);
     needs.insert((written ? "write " : "read ") + path.string());
   }
+  needs.merge(ceph_needs_of(domain));
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
@@ -135,6 +136,7 @@ void Needs::add_for_next_boot(pugi::xml_node definition, Set& needs) {
 std::string Needs::place_of(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
+  if (kind == "ceph") return "Ceph";
   if (kind == "alone") word(words);
   const bool is_of_content = Set{"content", "original", "duplicate"}.contains(kind);
   if (is_of_content || Set{"storage", "copy", "volume", "alone"}.contains(kind)) {
@@ -174,6 +176,7 @@ std::string Needs::why_unmet(const std::string& need) {
   if (uint64_t page = 0, bytes = 0; kind == "huge" && words >> page >> bytes)
     return why_no_huge_pages(page, bytes);
   if (kind == "cpu") return why_no_cpu(words);
+  if (kind == "ceph") return ceph_.why_unmet(connection_, words, allowed_);
   if (kind == "model") return why_no_model(words);
   if (auto reason = foresee(connection_, need, neighbours_, allowed_)) return *reason;
   if (kind == "listed") return why_forbidden("write " + rest(words), Allowed(allowed_, Author()));

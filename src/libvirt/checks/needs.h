@@ -11,13 +11,14 @@
 //   huge PAGE BYTES    a pool of that much memory, in huge pages of PAGE bytes
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
-// So is each access of access.h, and each need of foresight.h.
+// So is each access of access.h, and each need of foresight.h and ceph.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once
 
 #include <pugixml.hpp>
 
+#include "libvirt/checks/ceph.h"
 #include "libvirt/checks/neighbours.h"
 #include "proto/ledger.pb.h"
 
@@ -51,6 +52,7 @@ class Needs {
   const Allowed allowed_;
   pugi::xml_document capabilities_;
   Neighbours neighbours_{connection_};
+  CephProbe ceph_;
 };
 
 }  // namespace gangway::libvirt

@@ -223,22 +223,25 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
 
 // A hypervisor may need time to come to its pause. Rounds go on meanwhile, or the pause would have
 // to send all that the guest writes until then.
-Task<> Precopy::approach_pause() {
+Task<bool> Precopy::approach_pause(bool may_try_again) {
   GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
   spdlog::debug("converged: {}", label_);
+  bool was_overdue = false;
+  // The hypervisor may stop the guest by itself during a round, which other hosts can hold up.
+  const auto end_pause_if_overdue = [&]() -> Task<Duration> {
+    if (co_await departing_.resume_if_overdue()) was_overdue = true;
+    if (!was_overdue || (may_try_again && !departing_.is_paused())) co_return kOverdueInterval;
+    const Error late(Error::kFailed, "its pause began while its move could send nothing");
+    pages_.fail(late);
+    throw Error(late);
+  };
   while (!co_await departing_.approach_pause(now() + kApproachInterval)) {
     co_await renew_throttle();
     const auto round = [&]() -> Task<> { co_await send_round(); };
-    co_await with_periodic(round(), [&] { return end_pause_if_overdue(); });
+    co_await with_periodic(round(), end_pause_if_overdue);
+    if (was_overdue) co_return false;
   }
-}
-
-// The hypervisor may stop the guest by itself during a round, which other hosts can hold up.
-Task<Duration> Precopy::end_pause_if_overdue() {
-  if (!co_await departing_.resume_if_overdue()) co_return kOverdueInterval;
-  const Error late(Error::kFailed, "its pause began while its move could send nothing");
-  pages_.fail(late);
-  throw Error(late);
+  co_return true;
 }
 
 Task<> Precopy::renew_throttle() {

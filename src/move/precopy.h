@@ -34,7 +34,9 @@ class Precopy {
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
-  Task<> approach_pause();  // from its return on, the guest's pause counts
+  // If it returns true, the guest's pause counts from then on. With `may_try_again`, it returns false
+  // if the guest stopped during a round that was too slow, and runs again.
+  Task<bool> approach_pause(bool may_try_again);
   bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void after_cancellation();  // of the switchover; converge() may follow again
   void end_turns() {
@@ -59,7 +61,6 @@ class Precopy {
   Task<bool> rest_if_starved();
   Task<bool> take_read_turns();
   Task<> prepay_for_pause(size_t pages_left);
-  Task<Duration> end_pause_if_overdue();
   Task<> renew_throttle();
   Task<Duration> poll_guest();
   void tell_progress(size_t pages_left, bool bulk_done) const;

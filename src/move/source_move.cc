@@ -238,9 +238,14 @@ Task<> SourceMove::connect(PauseForecast forecast) {
 Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
   advance(phase_, Phase::kPrecopy, Phase::kSwitchover);
-  if (const auto error = co_await try_await(precopy_->approach_pause())) {
+  bool is_paused = false;
+  if (const auto error = co_await try_await(precopy_->approach_pause(keep_move_if_late), is_paused)) {
     opened_->departing.note_may_be_paused();
     throw Error(*error);
+  }
+  if (!is_paused) {
+    return_to_precopy(/*pages_were_late=*/true);
+    co_return false;
   }
   precopy_->set_urgency(AskGrant::PAUSED);
   const Time paused_at = opened_->departing.paused_at();
@@ -277,12 +282,16 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   if (opened_->departing.is_paused()) {
     fail(MoveRecord::FAULT, Error(Error::kFailed, "the guest could not be resumed"));
   }
+  // No throttle can shorten a read, which also takes the cores from the final pages.
+  return_to_precopy(switchover.pages_were_late() && !read_was_slow);
+}
+
+void SourceMove::return_to_precopy(bool pages_were_late) {
   if (failure_) throw Error(*failure_);
   spdlog::warn("cancelled a switchover: {}: {}", overrun().what(), label_);
   stats_.add_cancelled_pause_us(stats_.pause_us());
   stats_.clear_pause_us();
-  // No throttle can shorten a read, which also takes the cores from the final pages.
-  budget.after_cancellation(switchover.pages_were_late() && !read_was_slow);
+  opened_->budget.after_cancellation(pages_were_late);
   precopy_->after_cancellation();
   advance(phase_, Phase::kSwitchover, Phase::kPrecopy);
 }

@@ -77,6 +77,7 @@ class SourceMove {
   Task<> connect(PauseForecast forecast);
   Task<bool> switch_over(bool keep_move_if_late);
   Task<> cancel_switchover(Switchover& switchover);
+  void return_to_precopy(bool pages_were_late);
   Task<> finalize(Switchover& switchover);
   Task<> stop_awaiting_destination();
   Task<bool> let_pages_arrive(Duration patience);

@@ -56,6 +56,23 @@ TEST_F(CancelSwitchover, GuestRunsOnAndWritesBehindTrackingsBackAfterBothSweepsH
   EXPECT_EQ(cluster_.arrivals('b'), kPages + 3);
 }
 
+TEST_F(CancelSwitchover, HypervisorStopsTheGuestDuringARoundThatIsHeldUp) {
+  auto& guest = boot(pages_from(1, kPages), [](int) { return false; });
+  std::atomic<int> approaches = 0;
+  std::atomic<bool> has_returned = false;
+  guest.cues.on_approach = [&] { return ++approaches > 1; };
+  guest.cues.has_stopped_itself = [&] { return !has_returned; };
+  guest.cues.on_return = [&] {
+    has_returned = true;
+    has_returned.notify_all();
+  };
+  guest.cues.after_scan = [&, as_before = guest.cues.after_scan](int scan) {
+    as_before(scan);
+    if (approaches == 1) has_returned.wait(false);
+  };
+  move_after_a_cancellation(guest);
+}
+
 TEST_F(CancelSwitchover, DestinationsMemoryGoesBadAfterItsFirstSweep) {
   auto& guest = boot(pages_from(1, kPages) + zero_pages(1), first);
   guest.cues.before_pause = [&] {

@@ -196,11 +196,20 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
 Task<Moves::Instance> Moves::make_instance(const proto::GuestRecord& record, std::string offer) {
   proto::GuestDefinition definition = record.definition();
   if (definition.has_libvirt()) definition.mutable_libvirt()->set_sender(record.owner());
-  Instance instance =
-      co_await guests_.create(definition, instance_made_by(MoveId{record.move().id()}),
-                              guest::Start::kEmpty, {}, std::move(offer));
+  Instance instance;
+  proto::MoveFile file;
+  std::optional<Error> error;
+  TaskGroup both;
+  both.start([&]() -> Task<> {
+    instance = co_await guests_.create(definition, instance_made_by(MoveId{record.move().id()}),
+                                       guest::Start::kEmpty, {}, std::move(offer));
+  });
+  both.start([&]() -> Task<> {
+    if (definition.has_libvirt()) error = co_await try_await(domains_->file_from(record), file);
+  });
+  co_await both.join();
   if (!definition.has_libvirt()) co_return instance;
-  const auto error = co_await try_await(domains_->fence_destination(record));
+  if (!error) error = co_await try_await(domains_->fence_destination(std::move(file)));
   if (!error) co_return instance;
   reconciler_.reconcile_soon(definition.name());
   co_await guests_.destroy(instance);

@@ -34,8 +34,8 @@ class Precopy {
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();
-  // If it returns true, the guest's pause counts from then on. With `may_try_again`, it returns false
-  // if the guest stopped during a round that was too slow, and runs again.
+  // If it returns true, the guest's pause counts from then on. With `may_try_again`, it returns
+  // false if the guest stopped during a round that was too slow, and runs again.
   Task<bool> approach_pause(bool may_try_again);
   bool awaits_destination() const { return awaits_destination_; }  // in begin()
   void after_cancellation();  // of the switchover; converge() may follow again

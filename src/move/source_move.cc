@@ -239,7 +239,8 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
   advance(phase_, Phase::kPrecopy, Phase::kSwitchover);
   bool is_paused = false;
-  if (const auto error = co_await try_await(precopy_->approach_pause(keep_move_if_late), is_paused)) {
+  if (const auto error =
+          co_await try_await(precopy_->approach_pause(keep_move_if_late), is_paused)) {
     opened_->departing.note_may_be_paused();
     throw Error(*error);
   }

@@ -77,18 +77,19 @@ Task<> DomainMoves::check_unchanged(const Leaving& leaving) {
 Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& record) {
   const proto::LibvirtDomain& domain = record.definition().libvirt();
   auto claim = co_await claim_unfenced(record.definition().name(), domain.uuid());
+  const Path directory = parts_.guests.directory_of(instance_made_by(MoveId{record.move().id()}));
   const std::string kept = co_await parts_.libvirt.run([&](DomainHost& host) {
     host.remove_placeholders(domain.uuid());
-    const std::string unmet = host.check_needs({"vacant " + domain.uuid()}).at(0);
-    if (!unmet.empty()) throw Error(Error::kConflict, "{} {}", self_.host, unmet);
-    bool is_replaced = false;  // as this host's `replace-definitions` allows
-    for (const DomainHost::Listed& own : host.list()) {
-      if (own.uuid != domain.uuid() && own.name != domain.name()) continue;
-      is_replaced = own.uuid == domain.uuid() && own.motion == DomainHost::Motion::kShutOff;
-      if (!is_replaced)
-        throw Error(Error::kConflict, "{} already has a domain {}", self_.host, own.name);
+    // A list of all domains would wait for each that libvirt is starting.
+    for (const std::string& unmet :
+         host.check_needs({"vacant " + domain.uuid(),
+                           fmt::format("name {} {}", domain.uuid(), domain.name())})) {
+      if (!unmet.empty()) throw Error(Error::kConflict, "{} {}", self_.host, unmet);
     }
-    return is_replaced ? host.undefine(domain.uuid()) : "";
+    const DomainHost::State own = host.state_of(domain, directory);
+    if (own.motion != DomainHost::Motion::kShutOff)
+      throw Error(Error::kConflict, "{} already has a domain {}", self_.host, domain.name());
+    return own.is_defined ? host.undefine(domain.uuid()) : "";  // as `replace-definitions` allows
   });
   if (!kept.empty()) {
     parts_.notices.add(
@@ -124,8 +125,7 @@ Task<proto::MoveFile> DomainMoves::file_from(const proto::GuestRecord& record) {
   co_return file;
 }
 
-Task<> DomainMoves::fence_destination(const proto::GuestRecord& record) {
-  const proto::MoveFile file = co_await file_from(record);
+Task<> DomainMoves::fence_destination(proto::MoveFile file) {
   co_await fence(file);
   co_await parts_.libvirt.run(
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });

@@ -32,7 +32,8 @@ class DomainMoves {
 
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
-  Task<> fence_destination(const proto::GuestRecord& record);
+  Task<proto::MoveFile> file_from(const proto::GuestRecord& record);  // it asks the store
+  Task<> fence_destination(proto::MoveFile file);
   Task<> remove_placeholder(std::string uuid);  // of an arrival that has failed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
@@ -49,7 +50,6 @@ class DomainMoves {
  private:
   Task<Inventory::Claim> claim_unfenced(std::string guest, std::string uuid);
   Task<> fence(proto::MoveFile file);
-  Task<proto::MoveFile> file_from(const proto::GuestRecord& record);
   Task<> end_move_without_file(proto::GuestRecord record);
 
   DomainParts& parts_;

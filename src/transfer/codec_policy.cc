@@ -13,6 +13,9 @@ constexpr double kMaxStep = 4;             // towards a cheaper codec, against 1
 constexpr Duration kWakingTime = 200us;    // of a thread, on a host with free cores
 // Below this, zstd takes under a third of a core, so a cheaper codec would only cost bytes.
 constexpr double kMinBytesPerSecond = 100e6;
+// Below this, zstd could fill the whole cap with a quarter of this host's cores. Then something
+// else has taken them, and to free so few would gain less than the bytes cost.
+constexpr double kMinCapPerCore = 25e6;
 constexpr Duration kPeriod = 100ms;
 
 }  // namespace
@@ -24,7 +27,7 @@ page::Effort CodecPolicy::choose() const {
 
 void CodecPolicy::on_reply(const Reply& reply) {
   const bool has_waited = reply.took - reply.worked > kWakingTime + reply.worked / 4;
-  const double step = sends_much(reply) && has_waited
+  const double step = sends_much(reply) && reply.cap_per_core > kMinCapPerCore && has_waited
                           ? std::min(reply.idle_share / kWantedIdleShare - 1, kMaxStep)
                           : -1;
   shortage_ = std::clamp(shortage_ + step * reply.pages, 0.0, 2.5 * kPagesPerCodec);

@@ -18,9 +18,10 @@ class CodecPolicy {
 
   struct Reply {
     size_t pages;
-    double idle_share;  // of the cap, lately
-    Duration worked;    // the CPU time of the job that made it
-    Duration took;      // from when that job was queued until it was done
+    double idle_share;    // of the cap, lately
+    double cap_per_core;  // in bytes a second, for each core of this host
+    Duration worked;      // the CPU time of the job that made it
+    Duration took;        // from when that job was queued until it was done
     Time now;
   };
   void on_reply(const Reply& reply);

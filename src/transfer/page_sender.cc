@@ -289,6 +289,7 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
   const size_t bytes =
       reply.payload.size() + reply.body.similar().ByteSizeLong() + reply.body.ticket().size();
   job.pages = pages;
+  job.cap_per_core = member_.view().cap_bits_per_second() / 8.0 / usable_cores();
   job.idle_share = connection_->idle_share_of_cap();
   similarity_.on_reply(job, priority_);
   open->bytes += bytes;

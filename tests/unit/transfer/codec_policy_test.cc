@@ -14,6 +14,7 @@ class Codec : public testing::Test {
     double cores;
     double cap;  // these two in GB/s
     double other = 100;
+    double all_cores = 8;  // of the host, whose guests take the rest
   };
 
   // Sends two thousand pulls, and counts the last thousand by their codec.
@@ -30,6 +31,7 @@ class Codec : public testing::Test {
       now_ += from_seconds(256 * kPageSize / (rate * 1e9));
       policy_.on_reply({.pages = 256,
                         .idle_share = 1 - rate * bytes_ / limits.cap,
+                        .cap_per_core = limits.cap * 1e9 / limits.all_cores,
                         .worked = 2ms,
                         .took = rate == by_cores ? 6ms : 2ms,
                         .now = now_});
@@ -45,9 +47,9 @@ class Codec : public testing::Test {
 };
 
 TEST_F(Codec, FollowsTheBottleneckBothWays) {
-  EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
+  EXPECT_EQ(send({.cores = 4, .cap = 0.25})[kCore], 1000);
   EXPECT_EQ(send({.cores = 2, .cap = 5})[kLeast], 1000);
-  EXPECT_EQ(send({.cores = 2, .cap = 0.1})[kCore], 1000);
+  EXPECT_EQ(send({.cores = 4, .cap = 0.25})[kCore], 1000);
 }
 
 TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
@@ -57,7 +59,12 @@ TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
 }
 
 TEST_F(Codec, AnIdleCapAloneCostsNoBytes) {
-  EXPECT_EQ(send({.cores = 16, .cap = 5, .other = 0.5})[kCore], 1000);
+  EXPECT_EQ(send({.cores = 8, .cap = 5, .other = 0.5})[kCore], 1000);
+}
+
+TEST_F(Codec, ALargeHostKeepsToZstdUnderALowCap) {
+  EXPECT_LT(send({.cores = 1, .cap = 0.25})[kCore], 100);
+  EXPECT_EQ(send({.cores = 1, .cap = 0.25, .all_cores = 32})[kCore], 1000);
 }
 
 TEST_F(Codec, AHostThatSendsLittleKeepsToZstd) {

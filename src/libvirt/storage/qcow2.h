@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/file.h"
 
 namespace gangway::libvirt {

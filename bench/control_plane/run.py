@@ -156,6 +156,7 @@ def drain(cluster, groups, cap):
             give = lambda racks: cluster.timed("drain", *racks, "--cap", cap, *words)
             return list(threads.map(give, groups))
 
+    cluster.gangway("cordon", *sum(groups, []))  # so that no drain fills the racks of another
     size = f"{len(groups)} x {len(groups[0])} racks"
     with cluster.measuring(f"plan {size}"):
         plans = for_all("--dry-run")

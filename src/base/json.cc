@@ -62,10 +62,12 @@ Json values_of(const Message& message, const Field* field) {
   return values;
 }
 
-void read_fields(const Json& object, Message& message);
+using Parsed = nlohmann::json;  // an ordered object would copy its values as it grows
+
+void read_fields(const Parsed& object, Message& message);
 
 // The inverse of value_of().
-void read_value(const Json& value, Message& message, const Field* field) {
+void read_value(const Parsed& value, Message& message, const Field* field) {
   const Reflection* reflection = message.GetReflection();
   const auto put = [&](auto single, auto repeated, auto content) {
     (reflection->*(field->is_repeated() ? repeated : single))(&message, field, std::move(content));
@@ -82,7 +84,7 @@ void read_value(const Json& value, Message& message, const Field* field) {
     case Field::CPPTYPE_UINT64:
       return put(
           &Reflection::SetUInt64, &Reflection::AddUInt64,
-          (value.is_string() ? Json::parse(value.get<std::string>()) : value).get<uint64_t>());
+          (value.is_string() ? Parsed::parse(value.get<std::string>()) : value).get<uint64_t>());
     case Field::CPPTYPE_FLOAT:
       return put(&Reflection::SetFloat, &Reflection::AddFloat, value.get<float>());
     case Field::CPPTYPE_DOUBLE:
@@ -103,15 +105,15 @@ void read_value(const Json& value, Message& message, const Field* field) {
   }
 }
 
-void read_fields(const Json& object, Message& message) {
-  for (const auto& [name, value] : object.get_ref<const Json::object_t&>()) {
+void read_fields(const Parsed& object, Message& message) {
+  for (const auto& [name, value] : object.get_ref<const Parsed::object_t&>()) {
     const Field* field = message.GetDescriptor()->FindFieldByName(name);
     if (field == nullptr || value.is_null()) continue;
     if (field->is_map()) {
-      for (const auto& [key, each] : value.get_ref<const Json::object_t&>())
+      for (const auto& [key, each] : value.get_ref<const Parsed::object_t&>())
         read_value({{"key", key}, {"value", each}}, message, field);
     } else if (field->is_repeated()) {
-      for (const Json& each : value.get_ref<const Json::array_t&>())
+      for (const Parsed& each : value.get_ref<const Parsed::array_t&>())
         read_value(each, message, field);
     } else {
       read_value(value, message, field);
@@ -149,7 +151,7 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
   if (unknown == UnknownFields::kIgnore) {
     try {
       message.Clear();
-      return read_fields(Json::parse(text), message);
+      return read_fields(Parsed::parse(text), message);
     } catch (const Json::exception& error) {
       throw failure(error.what());
     }

@@ -47,7 +47,12 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
   for (const auto& host : changes.hosts) failing.excuse(host);
   losses.step(changes);
   knew_guests_ = cluster.is_polled();
-  followed_.needs_plan |= !changes.hosts.empty() || changes.places || changes.drains;
+  // In a large fleet, some host is always coming or going.
+  const auto matters = [&](const std::string& host) {
+    return cluster.records.covers(record, host) ||
+           !survey.racks().leaves_out(cluster.records.rack_of(host));
+  };
+  followed_.needs_plan |= std::ranges::any_of(changes.hosts, matters) || changes.places || changes.drains;
   followed_.needs_survey |= !changes.hosts.empty();
   return std::exchange(followed_, {});
 }

@@ -13,6 +13,7 @@ class Shortlist {
   // The first call chooses roomy racks that could take the drain's guests several times over.
   // Drains of different places choose different ones among racks that are alike.
   bool has(const proto::DrainRecord& drain, const std::string& rack);
+  bool leaves_out(const std::string& rack) const { return left_out_.contains(rack); }
   // For a drain that is short of places. Returns false if no rack was left out.
   bool widen();
 

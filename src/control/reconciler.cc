@@ -5,13 +5,13 @@
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
 #include "control/requests/accepted_store.h"
-#include "control/reserves.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr size_t kGuestsPerStep = 1000;
+constexpr Duration kReservesLast = 250ms;  // making them reads every host
 constexpr Duration kGcInterval = 5s;
 constexpr Duration kNoticeInterval = 250ms;
 constexpr Duration kWithdrawalWait = 5s;
@@ -47,6 +47,7 @@ void Reconciler::step(Changes changes) {
   cluster.fencing.step(changes);
   cluster.inventory.step(changes);
   step_drains(changes);
+  if (!changes.hosts.empty()) reserves_.reset();
   sync_racks();
   if (publishing_.is_due()) publish_silent_racks();
 
@@ -155,7 +156,11 @@ void Reconciler::sync_racks() {
     const std::string& rack = cluster.records.rack_of(place);
     if (!rack.empty()) specs[rack].cordoned.insert(place);
   }
-  const Reserves reserves(cluster.records);
+  if (!reserves_ || now() >= reserves_made_ + kReservesLast) {
+    reserves_.emplace(cluster.records);
+    reserves_made_ = now();
+  }
+  const Reserves& reserves = *reserves_;
   cluster.moves_a_second = std::numeric_limits<double>::infinity();
   for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
     auto asked = specs.extract(rack);

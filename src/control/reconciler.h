@@ -6,6 +6,7 @@
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/drain.h"
 #include "control/drain/safety.h"
+#include "control/reserves.h"
 
 namespace gangway::control {
 
@@ -50,6 +51,8 @@ class Reconciler {
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
+  std::optional<Reserves> reserves_;
+  Time reserves_made_;
   Semaphore one_change_;
   SoleTask publishing_, removing_trials_, gc_;
   SoleTask logging_notices_, storing_clock_, noting_former_hosts_;

@@ -52,7 +52,8 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
     return cluster.records.covers(record, host) ||
            !survey.racks().leaves_out(cluster.records.rack_of(host));
   };
-  followed_.needs_plan |= std::ranges::any_of(changes.hosts, matters) || changes.places || changes.drains;
+  followed_.needs_plan |=
+      std::ranges::any_of(changes.hosts, matters) || changes.places || changes.drains;
   followed_.needs_survey |= !changes.hosts.empty();
   return std::exchange(followed_, {});
 }

@@ -51,6 +51,10 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   });
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
     if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
+    const auto rack_of = [](const proto::HostRecord* host) {
+      return host != nullptr ? std::vector{host->rack()} : std::vector<std::string>();
+    };
+    reindex(hosts_by_rack_, name, rack_of(before), rack_of(after));
   });
   moves.observe([this](const std::string& name, const auto* before, const auto* after) {
     if (after != nullptr) ++destinations_[{after->gang(), after->destination()}];
@@ -78,6 +82,10 @@ bool Ledger::awaits_former_hosts() const {
 }
 
 int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }
+
+const std::set<std::string>& Ledger::hosts_in(std::string_view rack) const {
+  return names_of(hosts_by_rack_, rack);
+}
 
 const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
   return names_of(guests_by_host_, host);

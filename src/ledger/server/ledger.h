@@ -58,6 +58,8 @@ class Ledger {
   // Only kFormerStore and the three keys after it: see control/requests/accepted_store.h.
   Table<proto::StoreMark> former{cache, "former"};
 
+  const std::set<std::string>& hosts_in(std::string_view rack) const;
+
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
@@ -110,6 +112,7 @@ class Ledger {
   std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
   absl::node_hash_map<std::string, std::set<std::string>> unsettled_by_host_;
+  absl::node_hash_map<std::string, std::set<std::string>> hosts_by_rack_;
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;

@@ -166,7 +166,8 @@ bool HostChecks::awaits_prompt_answers() const {
 
 void HostChecks::enqueue(const std::string& name, Need* need, Purpose purpose) {
   if (others_queued_ >= kMaxOthers || !cluster_.racks.live(name) ||
-      !cluster_.records.has_libvirt(name) || !hosts_[name].in_others.insert(need).second) {
+      !cluster_.records.has_libvirt(name) ||
+      !hosts_[name].in_others.emplace(need, purpose).second) {
     return;
   }
   hosts_[name].others.emplace_back(need, purpose);
@@ -198,7 +199,7 @@ std::vector<HostChecks::Need*> HostChecks::take_question(const std::string& name
   if (!needs.empty()) return needs;
   for (; !host.others.empty() && has_room(); host.others.pop_front(), --others_queued_) {
     const auto [need, purpose] = host.others.front();
-    host.in_others.erase(need);
+    host.in_others.erase(host.others.front());
     const bool is_open = !need->is_answered_by(name) &&
                          need->doubted().contains(name) == (purpose == Purpose::kInDoubt);
     if (is_open || purpose == Purpose::kAgain) add(need);

@@ -59,7 +59,8 @@ class HostChecks : public std::enable_shared_from_this<HostChecks> {
   struct Host {
     std::deque<Need*> planned;
     std::deque<std::pair<Need*, Purpose>> others;  // they are asked after those
-    absl::flat_hash_set<const Need*> in_planned, in_others;
+    absl::flat_hash_set<const Need*> in_planned;
+    absl::flat_hash_set<std::pair<Need*, Purpose>> in_others;
     size_t paths_at_once = 0;  // 0 until it has been asked
     Time asked = Time::max();  // since when it owes an answer
     bool is_late = false;

@@ -70,8 +70,10 @@ void NeedAnswers::rule_out(const proto::GuestDefinition& guest, const std::strin
 NeedAnswers::Needs NeedAnswers::telling(const proto::GuestDefinition& guest) {
   Needs needs = of(guest), kept;
   std::ranges::stable_sort(needs, std::greater(), &Need::domains);
+  size_t refusals = 0;
+  for (const Need* need : needs) refusals += need->unmet.size();
   for (Need* need : needs) {
-    const bool is_mostly_unasked = 2 * need->unmet.size() < need->doubted().size();
+    const bool is_mostly_unasked = 2 * refusals < need->doubted().size();
     const auto is_accounted_for = [&](const auto& refusal) {
       return (is_mostly_unasked && need->doubted().contains(refusal.first)) ||
              std::ranges::any_of(kept,

@@ -158,7 +158,10 @@ void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveR
 Task<> Inventory::clear() {
   std::vector<std::string> names;
   names.reserve(hosts_.size());
-  for (const auto& [name, host] : hosts_) names.push_back(name);
+  for (auto& [name, host] : hosts_) {
+    names.push_back(name);
+    host.asked = Time::min();  // so that no request that is still open takes it for empty
+  }
   std::ranges::sort(names);
   for (size_t i = 0; i < names.size(); ++i) {
     if (i % kFetchesInStep == kFetchesInStep - 1) co_await sleep(1ms);

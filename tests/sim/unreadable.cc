@@ -15,13 +15,18 @@ void damage_records_now_and_then(const std::function<bool()>& goes_on) {
     // These two go by the revisions of their keys, which a repair would not put back.
     if (kind != "/gangway" && kind != "/gangway/eras") by_kind[kind].push_back(key);
   }
+  const auto again = [=] { damage_records_now_and_then(goes_on); };
+  if (by_kind.empty()) {  // no daemon has written yet
+    world().after(10ms, nullptr, again);
+    return;
+  }
   const auto& [kind, keys] = *std::next(by_kind.begin(), world().below(by_kind.size()));
   const std::string key = keys[world().below(keys.size())];
   spdlog::info("FAULT: {} is unreadable", key);
   note("fault: an unreadable record in " + kind);
   the_store().damage(key);
   world().after(world().between(100ms, 15s), nullptr, [key] { the_store().repair(key); });
-  world().after(world().between(0s, 2s), nullptr, [=] { damage_records_now_and_then(goes_on); });
+  world().after(world().between(0s, 2s), nullptr, again);
 }
 
 }  // namespace gangway::sim

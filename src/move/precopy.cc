@@ -22,6 +22,9 @@ constexpr size_t kMaxPagesInUrgentRound = 1024;
 constexpr Duration kApproachInterval = 10ms;
 // How often a guest is looked at during such a round, since it may have stopped.
 constexpr Duration kOverdueInterval = 5ms;
+// A usual pause sends no more than this. At a low cap, so large a grant would only delay it.
+constexpr size_t kPagesPrepaidInPause = 256;
+constexpr Duration kMaxPrepaidInPause = 5ms;
 // A guest is throttled so that its move can catch up, which a move that sends nothing cannot.
 constexpr Duration kMaxThrottleInVain = 3s;
 // After this long, a move no longer waits for other pauses to finish reading.
@@ -226,6 +229,7 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
 Task<bool> Precopy::approach_pause(bool may_try_again) {
   GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
   spdlog::debug("converged: {}", label_);
+  bool has_used_prepaid = false;
   bool was_overdue = false;
   // The hypervisor may stop the guest by itself during a round, which other hosts can hold up.
   const auto end_pause_if_overdue = [&]() -> Task<Duration> {
@@ -240,6 +244,12 @@ Task<bool> Precopy::approach_pause(bool may_try_again) {
     const auto round = [&]() -> Task<> { co_await send_round(); };
     co_await with_periodic(round(), end_pause_if_overdue);
     if (was_overdue) co_return false;
+    has_used_prepaid = true;
+  }
+  if (has_used_prepaid && pages_.time_at_cap(kPagesPrepaidInPause) <= kMaxPrepaidInPause) {
+    // This grant comes while the guest is scanned, and spares each message of the pause its own.
+    set_urgency(AskGrant::PAUSED);
+    co_await parts_.pacer.prepay(kPagesPrepaidInPause * kPageSize, now());
   }
   co_return true;
 }

@@ -1,8 +1,11 @@
 """The lab's tiny domains, with which one machine drains whole racks."""
 
+import time
+
 from gangway_lab import processes, qemu_guests
 from harness import needs_root, wait_for
-from virt import cluster, incoming_qemus_held, linux
+from test_domain_arrivals import drain_held
+from virt import Hosts, cluster, incoming_qemus_held, linux, move_files
 
 pytestmark = needs_root
 
@@ -36,3 +39,16 @@ def test_pages_arrive_while_the_destinations_qemu_is_starting(lab):
     assert drain.wait(300) == 0
     report = lab.audit()
     assert (report["moves"]["aborted"], report["pages"]["resent"]) == (0, 0)
+
+
+def test_a_move_that_is_aborted_while_qemu_is_slow_to_stop_the_guest_lets_it_run_on(lab):
+    document = cluster(linux("tiny", "tiny", "32MiB"))
+    document["libvirt"]["ownership"] = True
+    lab.up(document)
+    with drain_held(lab, "tiny-0001", "paused") as (drain, _, _):
+        lab.gangway("cordon", "r02")
+        time.sleep(4)  # the length of the fault
+    lab.gangway("drains", "cancel")
+    drain.wait(120)
+    wait_for(lambda: not move_files(lab))
+    assert [copy.state for copy in Hosts(lab).copies("tiny-0001").values()] == ["running"]

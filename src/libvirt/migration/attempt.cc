@@ -267,6 +267,9 @@ void Attempt::end_job() {
     }
   };
   saver_->interrupt();
+  // QEMU may be stopping the guest, and waiting for a disk. An abort that comes just then can hang
+  // it for good, and hides that the stop was its own. Left alone, it finds its stream broken.
+  if (saver_->is_performing_after(kWatchInterval)) job_->await_qemu();
   // Perform waits for ever for the stop of a guest that QEMU had stopped without telling libvirt.
   if (saver_->is_performing_after(kPerformEndsWithin)) if_it_can(&SourceJob::abort);
   if (saver_->has_performed()) if_it_can(&SourceJob::cancel);

@@ -215,6 +215,13 @@ void SourceJob::abort() {
   call("aborting its migration", [](virDomainPtr domain) { check(virDomainAbortJob(domain)); });
 }
 
+void SourceJob::await_qemu() {
+  call("waiting for its QEMU", [](virDomainPtr domain) {
+    virDomainBlockStatsStruct unused;
+    virDomainBlockStats(domain, "", &unused, sizeof unused);
+  });
+}
+
 void SourceJob::suspend() {
   if (is_running()) has_suspended_ = true;
   may_have_suspended_ = true;

@@ -39,6 +39,7 @@ class SourceJob {
   bool is_running_or_suspended();  // by its user; only after the end of the job
   void resume();                   // only after the end of the job
   void abort();                    // makes perform() fail
+  void await_qemu();               // until its main thread answers, or refuses to
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
   bool may_have_suspended() const { return may_have_suspended_; }
 

@@ -68,4 +68,17 @@ Task<> PauseForecast::add_devices(guest::LocalGuest& guest, double cap_bytes_per
   min_limit = std::max(min_limit, kRestOfPause) + devices;
 }
 
+Error PauseForecast::refusal(Duration limit, const guest::Doubt& doubt) const {
+  std::string cause = doubt ? ", since all its memory must be read (" + *doubt + ")" : "";
+  if (device_bytes > 0)
+    cause += fmt::format(", with {} of its displays' pixels", format_bytes(device_bytes));
+  return {
+      Error::kFailed,
+      "its pause would take at least {}{}, too long for a limit of {}; --max-pause {}ms would do",
+      format_duration(shortest),
+      cause,
+      format_duration(limit),
+      DowntimeBudget::suggest_limit(shortest) / 1ms};
+}
+
 }  // namespace gangway::move

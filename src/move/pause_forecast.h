@@ -15,6 +15,7 @@ struct PauseForecast {
                                   FullReads& full_reads, Time hurry_from = Time::max());
   // Adds the time for a device state that is unusually large. A cap of 0 is unknown.
   Task<> add_devices(guest::LocalGuest& guest, double cap_bytes_per_second);
+  Error refusal(Duration limit, const guest::Doubt& doubt) const;  // for one below `min_limit`
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);

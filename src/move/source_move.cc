@@ -78,6 +78,8 @@ Task<std::optional<proto::GuestRecord>> SourceMove::ask_to_open(const proto::Mov
 Task<> SourceMove::transfer() {
   GANGWAY_CHECK(phase_ == Phase::kPrecopy);
   if (const auto error = co_await try_await(send_pages_and_root())) {
+    // The news of a destination's abort may overtake its reason.
+    if (failure_ && !redirect_ && precopy_ && precopy_->awaits_destination()) failure_ = error;
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
   co_await leaving_early_.join();
@@ -200,19 +202,9 @@ Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
   co_await forecast.add_devices(*guest_, 0);  // the plan has counted the time at the cap
   opened_->budget.expect_devices(forecast.devices);
   if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
-  const Duration suggested = DowntimeBudget::suggest_limit(forecast.shortest);
-  stats_.set_suggested_pause_us(to_microseconds(suggested));
-  std::string cause = opened_->verifier.doubt() ? ", since all its memory must be read (" +
-                                                      *opened_->verifier.doubt() + ")"
-                                                : "";
-  if (forecast.device_bytes > 0)
-    cause += fmt::format(", with {} of its displays' pixels", format_bytes(forecast.device_bytes));
-  const Error error(
-      Error::kFailed,
-      "its pause would take at least {}{}, too long for a limit of {}; --max-pause {}ms would do",
-      format_duration(forecast.shortest), cause, format_duration(opened_->budget.limit()),
-      suggested / 1ms);
-  throw fail(MoveRecord::PAUSE, error);
+  stats_.set_suggested_pause_us(to_microseconds(DowntimeBudget::suggest_limit(forecast.shortest)));
+  throw fail(MoveRecord::PAUSE,
+             forecast.refusal(opened_->budget.limit(), opened_->verifier.doubt()));
 }
 
 Task<> SourceMove::connect(PauseForecast forecast) {

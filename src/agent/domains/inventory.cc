@@ -256,6 +256,13 @@ proto::Inventory Inventory::current() const {
   return inventory;
 }
 
+std::vector<std::string> Inventory::uuids() const {
+  std::vector<std::string> uuids(claimed_.begin(), claimed_.end());
+  std::ranges::copy(std::views::keys(entries_), std::back_inserter(uuids));
+  std::ranges::copy(std::views::keys(files_.all()), std::back_inserter(uuids));
+  return uuids;
+}
+
 std::optional<Inventory::Motion> Inventory::motion_of(const std::string& uuid) const {
   if (now() - kSilence >= silent_since_) return std::nullopt;
   const auto entry = entries_.find(uuid);

@@ -28,10 +28,7 @@ class Inventory {
   void set_doubt(MoveId move, const std::string& text) {
     if (std::exchange(doubts_[move], text) != text) note_changed("");
   }
-  std::vector<std::string> uuids() const {
-    const auto keys = std::views::keys(entries_);
-    return {keys.begin(), keys.end()};
-  }
+  std::vector<std::string> uuids() const;  // also those that a move has brought since the last list
 
   // By libvirt's last list. Nothing if libvirtd has not answered since.
   std::optional<Motion> motion_of(const std::string& uuid) const;

@@ -9,12 +9,13 @@ struct FixedCost {
   double seconds;                                        // on idle hosts
 };
 constexpr FixedCost kDomain{
-    .source_core_seconds = 0.3, .destination_core_seconds = 0.6, .seconds = 1.0};
+    .source_core_seconds = 0.4, .destination_core_seconds = 0.7, .seconds = 1.0};
 constexpr FixedCost kEmulated{
     .source_core_seconds = 0.01, .destination_core_seconds = 0.02, .seconds = 0.1};
 
 constexpr double kWorkPerCoreSecond = 120e6;
-constexpr double kMovesPerHost = 8;  // as rack::Admission allows
+constexpr double kUsableShare = 0.72;  // of the cores: admission leaves the rest to pauses
+constexpr double kMovesPerHost = 8;    // as rack::Admission allows
 
 }  // namespace
 
@@ -31,9 +32,10 @@ void HostLoad::add(const Move& move) {
     if (host == nullptr) continue;
     extend(hosts_[host], fixed_left * fixed.seconds / kMovesPerHost);
     if (host->cores() == 0) continue;
+    const double cores = kUsableShare * host->cores();
     extend(processors_[host->processors()],
-           (fixed_left * core_seconds + page_core_seconds) / host->cores());
-    page_seconds = std::max(page_seconds, page_core_seconds / host->cores());
+           (fixed_left * core_seconds + page_core_seconds) / cores);
+    page_seconds = std::max(page_seconds, page_core_seconds / cores);
   }
 
   const double alone = fixed_left * fixed.seconds + page_seconds;

@@ -92,7 +92,7 @@ def test_a_snapshot_before_the_commit_is_in_the_definition(lab, make_disk, stops
     if stops:
         domain.destroy()
     lab.command("undo", "kill")
-    assert drain.wait(300) == 0
+    assert drain.wait(300) == (3 if stops else 0)
     assert list(fleet.copies("db")) == [host]
     if not stops:
         domain.destroy()
@@ -112,7 +112,7 @@ def test_an_edit_before_the_commit_stands(lab, stops):
         domain.destroy()
     domain.connect().defineXML(definition)
     lab.command("undo", "kill")
-    assert drain.wait(300) == 0
+    assert drain.wait(300) == (3 if stops else 0)
     assert list(fleet.copies("db")) == [host]
     assert top_of(domain, INACTIVE) == base
 

@@ -181,13 +181,13 @@ def test_after_a_power_loss_a_domain_can_be_started_where_it_was_moved(lab):
         assert [line["event"] for line in lab.log(guest)[lives[guest] :]] == ["start"]
 
 
-def test_a_domain_that_has_run_elsewhere_never_returns_to_its_paused_copy(lab, tmp_path):
+def test_a_domain_that_has_run_elsewhere_never_returns_to_its_paused_copy(lab):
     guests = GUEST, "writer-0001"
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
     breakpoints = Breakpoints(lab.layout)
     for guest in guests:
         breakpoints.set(guest, "resumed", None)
-    drain = lab.start_drain("r01", "--report", tmp_path / "report.json")
+    drain = lab.start_drain("r01")
     wait_for(lambda: all(breakpoints.caught_on(guest, "resumed") for guest in guests))
     lives = {guest: len(lab.log(guest)) for guest in guests}
     lab.command("strike", "power-loss", "r02")
@@ -195,7 +195,7 @@ def test_a_domain_that_has_run_elsewhere_never_returns_to_its_paused_copy(lab, t
         breakpoints.release(guest, "resumed", None)
     lab.command("undo", "power-loss")
     status = drain.wait(300)
-    lost = json.loads((tmp_path / "report.json").read_text())["lost"]
+    lost = json.loads((lab.layout.drain_reports / "0.json").read_text())["drain"]["lost"]
     assert {each["guest"] for each in lost} == set(guests)
     assert status == (0 if all(each.get("destination") for each in lost) else 3)
     lab.audit()

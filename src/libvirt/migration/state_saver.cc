@@ -65,13 +65,10 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     // limit after the job only if it is set after Perform has begun.
     job_->set_downtime_limit(kDowntimeLimit);
     read_first_round(is_suspended);
-    // A narrower socket is slower, but QEMU cannot get as far ahead in it, so more can be read.
-    for (const size_t bytes : {4 * kNarrowSocketBytes, 2 * kNarrowSocketBytes,
-                               state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes}) {
-      if (filter_.stage() != Stage::kRunning) return false;
-      socket_->narrow(qemu, bytes);
-      read_first_round(is_suspended);
-    }
+    if (filter_.stage() != Stage::kRunning) return false;
+    // A narrow socket is slower, but QEMU cannot get far ahead in it, so less is left for later.
+    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+    read_first_round(is_suspended);
     return filter_.stage() == Stage::kRunning;
   } catch (const Error& error) {
     throw explain(error);

@@ -44,8 +44,16 @@ void hash_batch(LocalGuest& guest, std::span<const PageNumber> pages, std::span<
 Task<> hash(LocalGuest& guest, std::span<const PageNumber> pages, Pool& pool) {
   PageTracker& tracker = guest.tracker();
   std::vector<Found> found(pages.size());
-  co_await pool.for_slices(pages.size(), kPagesInRead, [&](size_t begin, size_t end) {
-    hash_batch(guest, pages.subspan(begin, end - begin), std::span(found).subspan(begin));
+  // Nobody waits for the circle, and each further thread would wake the loop once more.
+  const auto is_due = [&](PageNumber page) {
+    return guest.is_stale(page) && !tracker.is_hot(page);
+  };
+  const size_t slice = std::ranges::any_of(pages, is_due) ? kPagesInRead : kPagesInStep;
+  co_await pool.for_slices(pages.size(), slice, [&](size_t begin, size_t end) {
+    for (size_t at = begin; at < end; at += kPagesInRead) {
+      hash_batch(guest, pages.subspan(at, std::min(kPagesInRead, end - at)),
+                 std::span(found).subspan(at));
+    }
   });
   for (size_t i = 0; i < pages.size(); ++i) {
     if (found[i] == Found::kNotRead) continue;

@@ -67,9 +67,8 @@ def hashing_seconds(pid):
     return seconds
 
 
-@pytest.mark.long
-def test_an_idle_host_of_twenty_domains_costs_next_to_nothing(lab):
-    seconds = 65  # longer than any of the daemon's periods
+def cost_of_an_idle_host(lab, seconds):
+    """With 20 domains: its share of a core, and its calls a second to libvirt and to storage."""
     start_tiny(lab, 40, hosts=(2, 2))
     # strace costs time, so one host is traced and its twin is timed.
     daemon, libvirtd = lab.hosts()["r01-h02"]["pid"], libvirtd_of(lab, "r01-h02")
@@ -89,5 +88,17 @@ def test_an_idle_host_of_twenty_domains_costs_next_to_nothing(lab):
         f"gangwayd {own / seconds:.3%}, libvirtd {libvirts / seconds:.3%}; calls a second:"
         f" {to_libvirt / seconds:.2f} to libvirt, {to_storage / seconds:.2f} to storage"
     )
-    assert 0 < to_libvirt < seconds and to_storage < seconds
-    assert own + libvirts < 0.005 * seconds
+    return (own + libvirts) / seconds, to_libvirt / seconds, to_storage / seconds
+
+
+@pytest.mark.long
+def test_an_idle_host_makes_few_calls(lab):
+    _, to_libvirt, to_storage = cost_of_an_idle_host(lab, 15)
+    assert 0 < to_libvirt < 1 and to_storage < 1
+
+
+@pytest.mark.long
+@pytest.mark.slow
+def test_an_idle_host_costs_next_to_nothing_for_over_a_minute(lab):
+    share, to_libvirt, to_storage = cost_of_an_idle_host(lab, 65)
+    assert share < 0.005 and 0 < to_libvirt < 1 and to_storage < 1

@@ -26,9 +26,13 @@ pugi::xml_document read_status(const std::string& name) {
   return status;
 }
 
-std::string lasting_job_of(const std::string& name) {
+std::string lasting_job_of(const std::string& name) try {
+  // Each list asks this of every domain, and most have no job. Parsing costs far more than reading.
+  if (!absl::StrContains(read_file(Path(kStateDirectory) / (name + ".xml")), "<job ")) return "";
   const std::string job = read_status(name).first_child().child("job").attribute("async").value();
   return job == "none" ? "" : job;
+} catch (const Error&) {
+  return "";  // it is not active
 }
 
 void await_end_of_job(const std::string& name, Duration limit) {

@@ -54,13 +54,18 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   size_t frames = 0;
   for (const auto& log : logs) {
     if (stopped_) break;
+    std::vector<vault::Extent> records;
     const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
       store_.add_other(log, extent, label);
+      if (label.kind == vault::Kind::kRecord) records.push_back(extent);
       ++frames;
     };
     if (const auto error = co_await try_await(log->list(add))) {
       spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
     }
+    co_await for_each_index(records.size(), vault::kFramesAtOnce, [&](size_t i) -> Task<> {
+      co_await try_await(read_record(log, records[i]));
+    });
   }
   if (now() > began + kMaxWaitForLogs) {
     spdlog::info("listed {} frames of the vault in {} (drain={})", frames,
@@ -77,6 +82,7 @@ Task<> DedupSession::logs_loaded() {
 void DedupSession::stop() {
   stopped_ = true;
   if (server_) server_->stop();
+  flush_records();
   if (writer_) writer_->stop();
   cache_->stop();
 }
@@ -99,6 +105,17 @@ const std::shared_ptr<replication::Writer>& DedupSession::writer() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!writer_) writer_ = replication::Writer::start(vault_, member_, gang_);
   return writer_;
+}
+
+RecordWriter& DedupSession::records() {
+  if (!records_) records_ = std::make_shared<RecordWriter>(writer());
+  return *records_;
+}
+
+Task<> DedupSession::read_record(std::shared_ptr<vault::Log> log, vault::Extent extent) {
+  const vault::Frame::Contents record = co_await log->unpack(extent, Priority::kNormal);
+  for (CoreTransfer& each : RecordWriter::read(record))
+    store_.core_transfers().add(std::move(each));
 }
 
 const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) const {

@@ -5,6 +5,7 @@
 #include "dedup/index_client.h"
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
+#include "dedup/record_writer.h"
 #include "page/fingerprint_predictor.h"
 #include "replication/writer.h"
 
@@ -36,12 +37,19 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   IndexClient& client() { return client_; }
   IndexServer& server();
   const std::shared_ptr<replication::Writer>& writer();
+  RecordWriter& records();
+  void flush_records() {
+    if (records_) records_->flush();
+  }
   // Null unless this session writes that log, and has nothing to add just now. Even a move that is
   // ending may add to it, and its mirrors would then be behind again.
   const replication::Writer* idle_writer_of(const vault::Log& log) const;
   // Each transfer to this host holds one, since it may append to the log until it has gone.
   std::shared_ptr<const void> receiving() const { return receiving_; }
   InFlightPages& in_flight() { return in_flight_; }
+
+  // Takes in a frame of Kind::kRecord that another daemon wrote. Throws as Log::unpack() does.
+  Task<> read_record(std::shared_ptr<vault::Log> log, vault::Extent extent);
 
   // Neighbours' calls.
   proto::ShardContents list_shards(const proto::ListShards& request);
@@ -66,6 +74,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   IndexClient client_{peers_, gang_.id()};
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<replication::Writer> writer_;
+  std::shared_ptr<RecordWriter> records_;
   InFlightPages in_flight_;
   const std::shared_ptr<const void> receiving_ = std::make_shared<bool>();
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.

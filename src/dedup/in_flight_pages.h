@@ -22,6 +22,7 @@ class InFlightPages {
   // Returns once each of the pages has left that stage, or is not in flight.
   Task<> wait_until_past(Stage stage, std::span<const page::Fingerprint> fingerprints);
 
+  void prefetch(page::Fingerprint fingerprint) const { pages_.prefetch(fingerprint); }
   std::vector<page::Fingerprint> being_pulled() const;
 
  private:

@@ -78,7 +78,7 @@ void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Ex
   const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
   if (label.origin != vault::Origin::kRack)
     core_transfers_.add({CoreTransfer::id_of(log->id(), extent), label.origin, fingerprints});
-  if (label.kind == vault::Kind::kRecord) return;
+  if (label.fingerprints.empty()) return;
   const auto known = std::ranges::find_if(
       other_logs_, [&](const LogIndex& other) { return &other.log() == log.get(); });
   (known != other_logs_.end() ? *known : other_logs_.emplace_back(log))

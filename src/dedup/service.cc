@@ -132,7 +132,9 @@ Task<> Service::require_permitted(const proto::Fetch& request, const std::string
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                               vault::Frame::Label label) {
   const auto held = co_await session(log->gang());
-  if (held->gang().dedup() == proto::Gang::RACK) held->store().add_other(log, extent, label);
+  if (held->gang().dedup() != proto::Gang::RACK) co_return;
+  held->store().add_other(log, extent, label);
+  if (label.kind == vault::Kind::kRecord) co_await held->read_record(log, extent);
 }
 
 void Service::list_logs(proto::LastWork& into) const {

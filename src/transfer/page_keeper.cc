@@ -117,18 +117,15 @@ class CacheKeeper : public PageKeeper {
 
   void prepare(WrittenPages& written) const override {
     if (written.label.origin == vault::Origin::kRack) return;
-    vault::Frame::Label record = written.label;
-    record.kind = vault::Kind::kRecord;
-    written.frame = vault::Frame::make(key_, record, {}, 0);
     const Buffer plain = contents_of(written, map_);
     const Buffer& packed = written.pages.packed;
     written.cached = {
-        .label = {.kind = written.label.kind, .fingerprints = std::move(record.fingerprints)},
+        .label = {.kind = written.label.kind, .fingerprints = written.label.fingerprints},
         .packed = cache_.copy_in((packed.empty() ? plain : packed).span()),
         .plain_size = plain.size(),
         .compress_to_spill = packed.empty()};
   }
-  void keep(WrittenPages& written, std::span<const Location> /*of_record*/) override {
+  void keep(WrittenPages& written, std::span<const Location> /*locations*/) override {
     std::optional<vault::Extent> frame;
     if (written.cached) frame = cache_.add(std::move(*written.cached));
     for (size_t k = 0; k < written.numbers.size(); ++k)
@@ -151,7 +148,6 @@ class CacheKeeper : public PageKeeper {
   dedup::DedupSession& session_;
   dedup::LocalPageStore& store_ = session_.store();
   dedup::PageCache& cache_ = session_.cache();
-  const vault::LogKey key_ = session_.writer()->log()->key();
   const dedup::ResidentId resident_;
   vault::PageMap map_;
 };

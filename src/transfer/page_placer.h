@@ -22,7 +22,7 @@ class PagePlacer {
               std::vector<vault::Location> stored_at = {});
 
  private:
-  vault::Extent append_crossed(const WrittenPages& written, PulledSize size);
+  void acknowledge(const WrittenPages& written, uint64_t transfer, PulledSize size) const;
 
   Destination& destination_;
   const OfferRequest& offer_;

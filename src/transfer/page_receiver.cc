@@ -37,7 +37,8 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   for (const PageNumber page : named) open_pages_[page] = true;
   ++open_offers_;
   const auto error = co_await try_await(resolve(offer, named, std::move(*fingerprints)), accepted);
-  --open_offers_;
+  // These may be the last pages of the drain, and no mirror takes a record once that has ended.
+  if (--open_offers_ == 0) destination_.session->flush_records();
   for (const PageNumber page : named) open_pages_[page] = false;
   if (error) {
     broken_ = true;

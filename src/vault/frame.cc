@@ -76,6 +76,7 @@ std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const LogKey& key, 
         load<page::Fingerprint>(&plain[sizeof fields + i * sizeof(page::Fingerprint)]);
   }
   if (label.size > kMaxFrameBytes || fields.plain_size > kMaxPlainSize ||
+      (label.kind == Kind::kRecord && fields.plain_size != fields.packed_size) ||
       (label.kind == Kind::kPages && fields.plain_size != header.fingerprints * kPageSize)) {
     return std::nullopt;
   }

@@ -49,7 +49,7 @@ struct Location {
   auto operator<=>(const Location&) const = default;
 };
 
-// A record has only a label. It says that those pages have crossed the core.
+// A record holds a proto::CoreTransfers.
 enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches, kRecord };
 
 // How a frame's pages came to this host.

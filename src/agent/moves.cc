@@ -154,6 +154,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
+  if (record->definition().has_libvirt())
+    session->cache().note_arrival(record->definition().memory_bytes(), request.intake());
   std::shared_ptr<move::ArrivingPages> pages;
   const auto take_pages = [&](const auto&... of_sink) {
     pages = std::make_shared<move::ArrivingPages>(host_.member, session, source, *record,

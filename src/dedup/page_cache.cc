@@ -10,9 +10,8 @@ namespace {
 using vault::Extent;
 using vault::kBlockSize;
 
-// Spilling begins at this share of the limit. The rest absorbs what a disk is too slow for, and the
-// arrival of another guest. journal/page-cache.md has the measurements.
-constexpr double kSpillFrom = 0.5;
+// The share of the limit that the cache aims to stay under. The rest absorbs a disk's hiccups.
+constexpr double kSpillFrom = 0.9;
 constexpr Duration kLookEvery = 100ms;    // at the limit, and at cordons
 constexpr Duration kKeepIdleMemory = 2s;  // after the last frame
 
@@ -57,6 +56,8 @@ Extent PageCache::add(Entry entry) {
   }
   account(entry.packed.bytes.size());
   added_at_ = now();
+  added_bytes_ += entry.packed.bytes.size();
+  arrived_.set_pulled_bytes(arrived_.pulled_bytes() + entry.label.fingerprints.size() * kPageSize);
   in_memory_.push_back(std::move(entry));
   const Extent name = name_of(spilled_.size() + in_memory_.size() - 1);
   if (should_spill()) spill_due_.notify();
@@ -86,9 +87,23 @@ Task<> PageCache::wait_for_room() {
   }
 }
 
+void PageCache::note_arrival(uint64_t memory_bytes, const proto::Intake& planned) {
+  arrived_.set_memory_bytes(arrived_.memory_bytes() + memory_bytes);
+  planned_ = planned;
+}
+
+// It goes by the end of the drain, when it will hold the most and guests will have left it the
+// least. So a disk that will be needed starts at once, and any other is left alone
+// (journal/page-cache.md).
 bool PageCache::should_spill() const {
-  return !in_memory_.empty() &&
-         (budget_.held_bytes > kSpillFrom * budget_.limit() || writer_->is_mirrored());
+  if (in_memory_.empty()) return false;
+  const auto left = [](uint64_t all, uint64_t part) { return all - std::min(part, all); };
+  const double kept_share = 1.0 * added_bytes_ / arrived_.pulled_bytes();
+  const double to_come = kept_share * left(planned_.pulled_bytes(), arrived_.pulled_bytes());
+  const uint64_t last_limit =
+      std::max(budget_.own_bytes,
+               left(budget_.limit(), left(planned_.memory_bytes(), arrived_.memory_bytes())));
+  return budget_.held_bytes + to_come > kSpillFrom * last_limit || writer_->is_mirrored();
 }
 
 Task<> PageCache::spill_when_due() {

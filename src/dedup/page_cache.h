@@ -23,9 +23,9 @@ struct CacheBudget {
 // Keeps the pages that crossed the core to this host and are in no image, until their gang ends. So
 // they need not cross again after their guests have overwritten them. See docs/vault.md. Loop only.
 //
-// Frames stay in memory, as they arrived. When memory runs short, the oldest *spill* into a log of
-// the vault, which is neither synced nor mirrored. A cordoned host may soon be switched off, so it
-// spills all of them, and gives that log a mirror.
+// Frames stay in memory, as they arrived. When memory will run short, the oldest *spill* into a log
+// of the vault, which is neither synced nor mirrored. A cordoned host may soon be switched off, so
+// it spills all of them, and gives that log a mirror.
 class PageCache : public std::enable_shared_from_this<PageCache> {
  public:
   struct Entry {
@@ -39,6 +39,9 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   PageCache(CacheBudget& budget, std::function<std::shared_ptr<replication::Writer>()> make_writer)
       : budget_(budget), make_writer_(std::move(make_writer)) {}
   void stop();  // and frees the memory
+
+  // A guest is about to take that much of the host's memory. `planned` includes it.
+  void note_arrival(uint64_t memory_bytes, const proto::Intake& planned);
 
   vault::Arena::Piece copy_in(Bytes packed) { return arena_.copy(packed); }  // any thread
   // The extent only names the frame in this cache. A patch's base must have such an extent too.
@@ -68,6 +71,9 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint64_t held_bytes_ = 0;
   uint64_t idle_bytes_ = 0;  // as the budget knows them
   Time added_at_;
+  proto::Intake planned_;
+  proto::Intake arrived_;
+  uint64_t added_bytes_ = 0;
   CondVar spill_due_;
   bool stopped_ = false;
 };

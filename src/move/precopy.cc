@@ -45,10 +45,11 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
       policy_(parts.budget, guest_.bytes(), move),
       preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination) {}
 
-Task<> Precopy::begin(std::string guest) {
+Task<> Precopy::begin(const proto::MoveOrder& order) {
   proto::BeginMove request;
   request.set_id(move_);
-  request.set_guest(std::move(guest));
+  request.set_guest(order.guest());
+  *request.mutable_intake() = order.intake();
   if (guest_.definition().has_libvirt()) request.set_pages(guest_.pages());
   std::string offer;
   TaskGroup both;

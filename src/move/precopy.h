@@ -30,7 +30,7 @@ class Precopy {
 
   // The steps, in order. The first has the destination start its instance, and may return before
   // that is done. So the second must follow it.
-  Task<> begin(std::string guest);
+  Task<> begin(const proto::MoveOrder& order);
   Task<> send_first_round();
   // Returns once the pause would fit its limit, or with why it never will.
   Task<std::optional<Error>> converge();

@@ -180,7 +180,7 @@ Task<> SourceMove::send_pages_and_root() {
   co_await guest_->tracker().start(guest::PageTracker::End::kSource);
   if (guest_->tracker().failure()) forecast = co_await refuse_if_pause_cannot_fit();
   co_await connect(forecast);
-  co_await precopy_->begin(order_.guest());
+  co_await precopy_->begin(order_);
   co_await precopy_->send_first_round();
   for (;;) {
     if (const auto why_not = co_await precopy_->converge()) throw fail(MoveRecord::PAUSE, *why_not);

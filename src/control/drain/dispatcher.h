@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/drain/intakes.h"
 #include "control/drain/replanner.h"
 
 namespace gangway::control {
@@ -42,6 +43,7 @@ class Dispatcher {
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
   Replanner& replanner_;
+  mutable Intakes intakes_;
   const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
 };
 

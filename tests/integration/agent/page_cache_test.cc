@@ -201,6 +201,22 @@ TEST_P(PageCacheTest, GivesBackWhatItBorrowedWhenGuestsNeedIt) {
   EXPECT_EQ(bring("b2", kContent).crossed(), 0);
 }
 
+TEST_P(PageCacheTest, SpillsEarlyOnlyIfThePlanWillNotFit) {
+  dedup::CacheBudget& budget = hosts_.at("b1").budget;
+  budget.spare_bytes = [] { return 4 * kGiB; };
+  budget.on_borrowed = [](uint64_t) {};
+  dedup::PageCache& cache = cache_of("b1");
+  proto::Intake planned;
+  planned.set_memory_bytes(kGiB);
+  planned.set_pulled_bytes(3 * kGiB);
+  cache.note_arrival(kGiB, planned);
+  bring("b1", kContent);
+  EXPECT_EQ(cache.writer()->log()->frames_put(), 0);
+  planned.set_memory_bytes(4 * kGiB);
+  cache.note_arrival(0, planned);
+  run_until([&] { return cache.has_spilled_all(); });
+}
+
 TEST_P(PageCacheTest, ADiskThatTakesNothingMattersOnlyOnceMemoryIsFull) {
   const Path directory = hosts_.at("b1").vault.directory();
   std::filesystem::remove(directory);

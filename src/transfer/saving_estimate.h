@@ -14,7 +14,8 @@ class SavingEstimate {
 
   bool should_measure() {
     const bool clearly_pays = bytes_ < (1 - 2 * EffortPolicy::kMinSaving) * plain_bytes_;
-    return ++replies_ % kMeasureOneIn == 0 || replies_ < kMeasureOneIn || !clearly_pays;
+    ++replies_;
+    return replies_ % kMeasureOneIn == 0 || replies_ < kMeasureOneIn || !clearly_pays;
   }
   void note(size_t bytes, size_t plain_bytes) {
     constexpr double kWeightOfPast = 0.75;

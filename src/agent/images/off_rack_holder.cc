@@ -54,6 +54,7 @@ Task<OpenFrame> Holder::open(const proto::GetFrame& request, net::Connection& re
   if (opened.label.kind == vault::Kind::kPatches)
     opened.patch_headers = vault::patch_headers_of(frame.unpack());
   std::vector<vault::Location> locations;
+  locations.reserve(frame.pages());
   for (size_t slot = 0; slot < frame.pages(); ++slot)
     locations.push_back(vault::Location::in(extent, slot));
   const auto contents_of = [&](vault::Extent each) -> Task<vault::Frame::Contents> {

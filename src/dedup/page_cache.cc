@@ -26,7 +26,8 @@ size_t number_of(Extent name) { return (name.offset() - vault::kMaxLogBytes) / k
 void CacheBudget::add(int64_t held, int64_t idle) {
   held_bytes += held;
   idle_bytes += idle;
-  if (on_borrowed) on_borrowed(std::max(held_bytes + idle_bytes, own_bytes) - own_bytes);
+  // The first and the last slab are partly used.
+  if (on_borrowed) on_borrowed(held_bytes + idle_bytes + 2 * vault::Arena::kSlabBytes);
   if (held < 0) freed.notify();
 }
 

@@ -7,9 +7,10 @@ namespace gangway::dedup {
 
 // The memory that all page caches of one host share. Loop only.
 struct CacheBudget {
-  uint64_t own_bytes = 0;                 // a part of the daemon's memory
+  uint64_t own_bytes = 0;                 // which guests never get
   std::function<uint64_t()> spare_bytes;  // what guests may have on this host, and do not
-  // Is told how much the caches hold beyond `own_bytes`. Without it they hold no more.
+  // Is told how much memory the caches have, so that it is not taken for a flood of messages.
+  // Without it they take only `own_bytes`.
   std::function<void(uint64_t)> on_borrowed = nullptr;
   uint64_t held_bytes = 0;
   uint64_t idle_bytes = 0;       // which spilled frames have left, and new ones will take

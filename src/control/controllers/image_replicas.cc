@@ -339,14 +339,15 @@ std::string ImageReplicas::choose_in(const std::string& rack, const proto::Guest
 std::optional<Event> ImageReplicas::report_off_rack(
     const proto::GuestRecord& guest, const std::vector<std::string>& replicas) const {
   const proto::Image& image = guest.image();
-  const auto stray = std::ranges::find_if(replicas, [&](const std::string& host) {
+  std::vector<std::string> strays;
+  std::ranges::copy_if(replicas, std::back_inserter(strays), [&](const std::string& host) {
     return is_off_rack(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
   });
-  if (stray == replicas.end()) return {};
+  if (strays.empty()) return {};
   Event event{.kind = std::string(kOffRack),
               .subject = guest.definition().name(),
               .text = fmt::format("a replica of its image goes to {}, until {} has a host for it",
-                                  *stray, home_of(guest))};
+                                  fmt::join(strays, ", and another goes to "), home_of(guest))};
   for (const std::string& holder : image.hosts()) {
     if (is_leaving(guest, holder)) event.drain = cluster_.records.drain_of(holder)->gang().id();
   }

@@ -62,6 +62,14 @@ def objection(record, story, drain, batches):
     return None
 
 
+def receivers(record, story, name):
+    """A drain's destinations, and the hosts to which it said that it had to send a replica."""
+    said = [e for e in story.events if e["kind"] == "off_rack" and e["drain"] == name]
+    texts = " ".join(event["text"] for event in said if had_to_leave(record, story, event))
+    holders = {host for host in record.racks if f"goes to {host}," in texts}
+    return holders | {move.destination for move in story.moves.values() if move.gang == name}
+
+
 def each_page_crosses_once(record, story):
     gangs = {}
     for batch in record.batches:
@@ -89,7 +97,7 @@ def each_page_crosses_once(record, story):
             if drain.begin - record.skew <= first <= drain.end + record.skew
             and (
                 drain.last["state"] != "FINISHED"
-                or hosts <= {m.destination for m in story.moves.values() if m.gang == name}
+                or hosts <= receivers(record, story, name)
             )
         ]
         fits[gang] = [name for name, found in candidates if not found]

@@ -193,7 +193,9 @@ TEST_P(PageCacheTest, GivesBackWhatItBorrowedWhenGuestsNeedIt) {
   auto& borrowed = forever<uint64_t>(0);
   budget.own_bytes = kPageSize;
   budget.spare_bytes = [&spare] { return spare; };
-  budget.on_borrowed = [&borrowed](uint64_t bytes) { borrowed = bytes; };
+  budget.on_borrowed = [&borrowed](uint64_t bytes) {
+    borrowed = bytes - 2 * vault::Arena::kSlabBytes;
+  };
   bring("b1", kContent).guest.overwrite();
   EXPECT_GT(borrowed, kContent.size() / 2);
   spare = 0;

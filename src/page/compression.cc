@@ -27,9 +27,9 @@ Buffer compress_with_lz4(const Buffer& plain) {
   if (plain.size() <= 2 || plain.size() > LZ4_MAX_INPUT_SIZE) return plain;
   const Buffer packed(plain.size() - 1);
   packed.data()[0] = kLz4Mark;
-  const int size =
-      LZ4_compress_default(as_text(plain.span()).data(), reinterpret_cast<char*>(packed.data() + 1),
-                           static_cast<int>(plain.size()), static_cast<int>(packed.size() - 1));
+  const int size = LZ4_compress_default(
+      reinterpret_cast<const char*>(plain.data()), reinterpret_cast<char*>(packed.data() + 1),
+      static_cast<int>(plain.size()), static_cast<int>(packed.size() - 1));
   return size > 0 ? packed.slice(0, 1 + size) : plain;
 }
 

@@ -3,18 +3,6 @@
 #include "ledger/rules/reserve.h"
 
 namespace gangway::rack {
-namespace {
-
-// A grant takes about seven messages, all through two leaders' loops. So while the cap is ample, a
-// fast sender asks and reports once for a *batch* of frames. See journal/cpu-for-each-byte.md.
-constexpr size_t kFramesInBatch = 4;
-constexpr size_t kMinFrameInBatch = 256 * kKiB;
-constexpr size_t kMinBytesBeforeBatch = 64 * kMiB;  // without a gap, so little of all is left over
-constexpr double kMinIdleShareForBatch = 0.2;
-constexpr uint64_t kMinCapForBatch = 5'000'000'000;  // under a lower one, no grant is that large
-constexpr Duration kBatchLifetime = 100ms;           // what is left then counts as sent
-
-}  // namespace
 
 std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection,
                                      const std::string& stands_in) {
@@ -57,54 +45,25 @@ Task<> Pacer::prepay(size_t bytes, Time deadline) {
 Task<> Pacer::ask_ahead(size_t bytes) {
   // No longer than the gap between two leaders' grants, since a new leader does not know of it.
   constexpr Duration kPrepaidFor = 150ms;
-  set_prepaid(co_await ask_leader(bytes), kPrepaidFor);
-  prepaid_changed_.notify();
-}
-
-void Pacer::set_prepaid(size_t bytes, Duration lifetime) {
+  const size_t granted = co_await ask_leader(bytes);
   if (prepaid_ > 0) delivered(prepaid_, 0, 0);
-  prepaid_ = bytes;
-  prepaid_until_ = now() + lifetime;
-}
-
-Task<size_t> Pacer::ask_for_batch(size_t wanted) {
-  is_asking_for_batch_ = true;
-  size_t granted = 0;
-  const auto error = co_await try_await(ask_leader(kFramesInBatch * wanted), granted);
-  is_asking_for_batch_ = false;
+  prepaid_ = granted;
+  prepaid_until_ = now() + kPrepaidFor;
   prepaid_changed_.notify();
-  if (error) throw Error(*error);
-  if (granted <= wanted) co_return granted;
-  set_prepaid(granted - wanted, kBatchLifetime);
-  batch_until_ = prepaid_until_;
-  spawn("ending a batch", [self = shared_from_this()]() -> Task<> {
-    co_await sleep(kBatchLifetime);
-    if (!self->closed_ && now() >= self->prepaid_until_) self->set_prepaid(0, 0s);
-    if (now() >= self->batch_until_) self->send_report();
-  });
-  co_return wanted;
 }
 
 Task<size_t> Pacer::acquire(size_t wanted) {
   constexpr size_t kMinUsefulGrant = 4 * kKiB;
-  if (now() - std::exchange(acquired_at_, now()) > kBatchLifetime) bytes_without_gap_ = 0;
-  bytes_without_gap_ += wanted;
-  while (is_asking_for_batch_ && !closed_) co_await prepaid_changed_.wait();
   if (!closed_ && now() < prepaid_until_ && prepaid_ >= std::min(wanted, kMinUsefulGrant)) {
     const size_t granted = std::min(wanted, prepaid_);
     prepaid_ -= granted;
     co_return granted;
   }
   if (!closed_ && prepaid_ > 0) delivered(std::exchange(prepaid_, 0), 0, 0);
-  const bool is_cap_ample = idle_share_ >= kMinIdleShareForBatch &&
-                            member_.view().cap_bits_per_second() >= kMinCapForBatch;
-  const bool wants_batch = is_cap_ample && urgency_ == proto::AskGrant::BULK &&
-                           wanted >= kMinFrameInBatch && bytes_without_gap_ >= kMinBytesBeforeBatch;
-  co_return co_await (wants_batch ? ask_for_batch(wanted) : ask_leader(wanted));
+  co_return co_await ask_leader(wanted);
 }
 
 Task<size_t> Pacer::ask_leader(size_t wanted) {
-  send_report();
   proto::AskGrant request;
   request.set_to_rack(to_rack_);
   request.set_bytes(wanted);
@@ -148,9 +107,7 @@ Task<> Pacer::renew(size_t bytes, Time granted_at, Time deadline) {
 }
 
 void Pacer::follow(net::ConnectionPtr leader) {
-  if (leader == grantor_) return;
-  send_report();
-  owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
+  if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
   grantor_ = std::move(leader);
 }
 
@@ -162,25 +119,17 @@ void Pacer::delivered(size_t bytes, size_t extra, size_t returned) {
   const size_t known = std::min(bytes - unknown, owed_to_grantor_);
   owed_to_nobody_ -= unknown;
   owed_to_grantor_ -= known;
-  report_.set_delivered(report_.delivered() + known);
-  report_.set_extra(report_.extra() + extra + unknown);
-  report_.set_returned(report_.returned() + returned);
-  // A grant counts against the cap until it is reported. Bytes without one do not, so only a few
-  // may wait.
-  constexpr size_t kMaxUnreported = 32 * kKiB;
-  if (now() >= batch_until_ || report_.extra() + report_.returned() > kMaxUnreported) send_report();
-}
-
-void Pacer::send_report() {
-  if (report_.ByteSizeLong() == 0) return;
-  report_.set_to_rack(to_rack_);
-  grantor_->tell(std::exchange(report_, {}));
+  proto::ReleaseGrant report;
+  report.set_to_rack(to_rack_);
+  report.set_delivered(known);
+  report.set_extra(extra + unknown);
+  report.set_returned(returned);
+  grantor_->tell(report);
 }
 
 void Pacer::close() {
   closed_ = true;
   if (owed_to_grantor_ > 0) delivered(owed_to_nobody_ + owed_to_grantor_, 0, 0);
-  send_report();
 }
 
 }  // namespace gangway::rack

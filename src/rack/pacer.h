@@ -36,10 +36,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
 
  private:
   Task<> ask_ahead(size_t bytes);
-  Task<size_t> ask_for_batch(size_t wanted);
-  void set_prepaid(size_t bytes, Duration lifetime);
   Task<size_t> ask_leader(size_t wanted);
-  void send_report();
   void follow(net::ConnectionPtr leader);
 
   Member& member_;
@@ -53,11 +50,6 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   size_t prepaid_ = 0;
   Time prepaid_until_{};
   CondVar prepaid_changed_;
-  Time acquired_at_{};
-  uint64_t bytes_without_gap_ = 0;
-  bool is_asking_for_batch_ = false;
-  Time batch_until_{};
-  proto::ReleaseGrant report_;  // what the grantor has yet to hear
   net::ConnectionPtr grantor_;
   proto::GrantAccounts accounts_;  // of every grant since:
   Time accounts_since_{};

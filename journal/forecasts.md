@@ -84,3 +84,29 @@ The survey asks each host for the shortest pause that each guest could have. A g
 prediction rests on a timed sample, which an overloaded host would spoil. So the host is asked again every 3 s, and the guest is refused only after 15 s of the same answer.
 
 The first version timed a sample of every guest, 16 MiB each. For `wide` that was all 20 GiB, before the first byte. Now only a guest that must be read in full is timed.
+
+## Domains, where hosts are the limit
+
+**Problem.** The plan knew only bytes. It said 0.4 s for 160 tiny domains that took 11 s, and "383 ms left" with 85 s to go. It also ignored a group's `--max-moving`.
+
+| option | result |
+|---|---|
+| learn a factor from the last drains | rejected on paper: the first drain has none, and one drain with a slow host would make `--deadline` refuse the next |
+| a trial move before the drain | rejected on paper: it delays every drain by a second |
+| **the longest of several queues** | chosen: each uplink, each set of cores, each host's moves, and each group with a limit. The plan and the progress line share that code |
+
+A domain's move has a fixed cost of 1.1 core seconds, with libvirt's and QEMU's share: 160 tiny domains used 179. Hosts name their cores by the kernel's boot id and their affinity,
+so containers that share a machine count them once.
+
+**A wrong guess: that a drain uses all cores.** With that guess and 0.9 core seconds, one run each at `1c969be0` gave:
+
+| | took, s | the plan | half way |
+|---|---|---|---|
+| `tiny-160` | 7.7 | 4.6 | 7.0 |
+| `domains`, 20 Gbps | 14.1 | 8.7 | 17.8 |
+| `domains`, 2 Gbps | 46.0 | 47.9 | 45.7 |
+| 24 small guests, 2 Gbps | 5.2 | 2.6 | 4.2 |
+| the same, 500 Mbps | 6.9 | 10.1 | 6.7 |
+
+Between a quarter and a third of the cores were idle in the first two, so the plan now counts on 72%. Those two rows were used for the fit, and so do not test it.
+The last two rows still miss the aim of 25%.

@@ -17,6 +17,9 @@ using Job = std::pair<std::string, Rack::Step>;  // a rack's command or its chec
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kProgressInterval = 2s;
+// "Safe" must be no older than this when a command starts. The limit doubles each time that a reply
+// misses it, so that a slow coordinator only delays the roll.
+constexpr Duration kFreshFor = 1s;
 
 // The command shares our terminal, so that it can ask for a password, and Ctrl-C reaches it.
 pid_t start_shell(std::string command, const std::string& rack, bool to_stderr) {
@@ -65,10 +68,14 @@ class Runner {
       if (failure) add_outcome(child.first, *failure);
       return failure.has_value();
     });
+    const int64_t asked = unix_ms();  // this clock also counts the time that a laptop sleeps
     auto roll = client.call<api::Roll>("POST /v1/rolls/" + id + "/advance", request_,
                                        {.reply = 40s, .for_ever = true});
     request_.clear_outcomes();
-    if (!roll.run_now().empty()) {  // before anything is printed, which may block
+    if (!roll.run_now().empty() && (unix_ms() - asked) * 1ms > fresh_for_) {
+      fresh_for_ *= 2;
+    } else if (!roll.run_now().empty()) {  // before anything is printed, which may block
+      fresh_for_ = kFreshFor;
       request_.add_running(roll.run_now());
       start({roll.run_now(), Rack::RUNNING}, commands_.run);
     }
@@ -114,6 +121,7 @@ class Runner {
   std::map<Job, pid_t> children_;
   std::map<std::string, std::string> printed_;  // by rack
   Time next_progress_;
+  Duration fresh_for_ = kFreshFor;
 };
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace gangway::cli {
 
 Duration parse_window(const std::string& text, std::time_t from) {
-  if (text.find(':') == std::string::npos) {
+  if (!is_time_of_day(text)) {
     const Duration length = parse_duration(text);
     if (length == 0s) throw Error(Error::kInvalid, "a window or a --deadline must not be 0");
     return length;

@@ -7,6 +7,8 @@
 
 namespace gangway::cli {
 
+inline bool is_time_of_day(const std::string& text) { return text.find(':') != std::string::npos; }
+
 // The time that is left of a maintenance window. That is given by its length, as in "1h30m", or by
 // the next local time of day at which it ends, as in "06:00". Throws Error::kInvalid.
 Duration parse_window(const std::string& text, std::time_t from = std::time(nullptr));

@@ -1,9 +1,11 @@
 """`gangway roll`, with libvirt's domains, and with the power really cut."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 from domains import NOVA, Fleet
@@ -11,7 +13,7 @@ from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, needs_root, wait_for
 from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, start
-from virt import Copy
+from virt import Copy, libvirtd_of
 
 pytestmark = needs_root
 
@@ -34,6 +36,26 @@ def noted(lab, file):
 def roll(lab, *words, status=0):
     done = lab.gangway("roll", *words, "--max-pause", "60s", status=status)
     return done.stdout + done.stderr
+
+
+@contextlib.contextmanager
+def held_in_its_drain(lab, *words):
+    """Yields a client whose drain cannot end, and a function that lets it."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set("web", "paused", None)
+    command = [BIN / "gangway", "--config", lab.layout.client_config, "roll", *words]
+    client = subprocess.Popen([*command, "--max-pause", "60s"])
+    with contextlib.ExitStack() as hold:
+        hold.callback(breakpoints.release, "web", "paused", None)
+        try:
+            wait_for(lambda: breakpoints.caught_on("web", "paused"))
+            yield client, hold.close
+        finally:
+            client.kill()
+
+
+def latest(lab):
+    return ask(lab, "rolls", "list")[-1]
 
 
 def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
@@ -90,6 +112,56 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
     attempt("false", status=0)
     assert noted(lab, "ran") == ["r01", "r01", "r02"] and boots(lab, "web") == 1
     assert [each["state"] for each in ask(lab, "rolls", "list")] == ["DONE"]
+
+
+def test_a_repeated_roll_keeps_to_its_window(lab):
+    fleet = Fleet(lab, hosts=(2, 2))
+    start(lab, fleet, "web")
+    words = ["r01", "--run", note(lab, "ran")]
+    with held_in_its_drain(lab, *words) as (client, _):
+        client.kill()
+    assert "the window has ended" in roll(lab, *words, "--until", "1ms", status=1)
+
+    lab.gangway("uncordon", "r01", "--return", "--max-pause", "60s")
+    assert "window" in roll(lab, *words, "--until", "1ms", status=1)
+    just_past = time.strftime("%H:%M", time.localtime(time.time() - 2 * 3600))
+    assert "has just passed" in roll(lab, *words, "--until", just_past, status=1)
+    assert fleet.running() == {"web": SOURCE} and not noted(lab, "ran")
+    roll(lab, *words, "--until", "23h")
+    assert noted(lab, "ran") == ["r01"]
+
+
+def test_an_open_roll_refuses_a_cap_that_it_does_not_keep_and_an_early_uncordon(lab):
+    start(lab, Fleet(lab), "web")
+    words = ["r01", "--run", "true", "--reboots"]
+    with held_in_its_drain(lab, *words, "--cap", "400Mbps") as (_, release):
+        lower = ["--cap", "200Mbps", "--host-timeout", "1s"]
+        assert "at a cap of 400 Mbps" in roll(lab, *words, *lower, status=1)
+        release()
+        wait_for(lambda: latest(lab)["racks"][0]["step"] == "BOOTING")
+        assert "may be switching r01 off" in lab.gangway("uncordon", "r01", status=1).stderr
+        lab.gangway("rolls", "cancel")
+        lab.gangway("uncordon", "r01")
+
+
+def test_a_client_that_was_stopped_asks_again_whether_the_rack_is_safe(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with held_in_its_drain(lab, "r01", "--run", note(lab, "ran")) as (client, release):
+        client.send_signal(signal.SIGSTOP)
+        release()
+        lab.gangway("drains", "watch")
+        libvirtd = libvirtd_of(lab, SOURCE)
+        os.kill(libvirtd, signal.SIGSTOP)  # the reply that allows the command waits for it
+        client.send_signal(signal.SIGCONT)
+        wait_for(lambda: latest(lab)["racks"][0]["step"] == "DRAINED")
+        client.send_signal(signal.SIGSTOP)
+        os.kill(libvirtd, signal.SIGCONT)
+        wait_for(lambda: latest(lab)["racks"][0]["step"] == "RUNNING")
+        time.sleep(2)  # that reply grows old
+        start(lab, fleet, "late")
+        client.send_signal(signal.SIGCONT)
+        assert (client.wait(120), noted(lab, "ran")) == (3, [])
 
 
 @pytest.mark.long

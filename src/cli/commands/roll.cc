@@ -28,6 +28,8 @@ struct Options : DrainOptions {
   std::string id;
 };
 
+bool is_open(const Roll& roll) { return roll.state() <= Roll::STOPPED; }
+
 api::RollRequest roll_request_for(const Options& options) {
   api::RollRequest request;
   request.mutable_racks()->Add(options.racks.begin(), options.racks.end());
@@ -62,14 +64,36 @@ void dry_run(Invocation& invocation, const api::RollRequest& request, const Repo
   }
 }
 
+// Repeated just after 06:00, `--until 06:00` would let the roll go on through the working day.
+void check_window_is_new(Client& client, const api::RollRequest& request,
+                         const std::string& until) {
+  constexpr Duration kLongestNextWindow = 18h;
+  constexpr Duration kClocksDiffer = 10min;  // ours and the coordinator's
+  const Duration length = from_seconds(request.until_seconds());
+  if (!is_time_of_day(until) || length <= kLongestNextWindow) return;
+  const auto list = client.call<api::RollList>("GET /v1/rolls");
+  for (const Roll& roll : list.rolls()) {
+    if (!is_open(roll) || !std::ranges::equal(roll.request().racks(), request.racks()) ||
+        roll.until_unix_ms() == 0 || roll.until_unix_ms() > unix_ms() + kClocksDiffer / 1ms) {
+      continue;
+    }
+    throw Error(Error::kConflict,
+                "{} has just passed, and with it the window of roll {}; repeat the command in the "
+                "next window, or give a length, such as `--until {}h`",
+                until, roll.id(), length / 1h);
+  }
+}
+
 void start(Invocation& invocation, Options options) {
   const api::RollRequest request = roll_request_for(options);
   const ReportFile report(options.report);
   if (options.dry_run) return dry_run(invocation, request, report);
+  if (options.until) check_window_is_new(invocation.client(), request, *options.until);
   auto roll = invocation.client().call<Roll>("POST /v1/rolls", request);
   options.commands.quiet = invocation.json;
+  const std::string until = options.until ? ", until " + local_time(roll.until_unix_ms()) : "";
   if (!invocation.json)
-    invocation.show({}, fmt::format("Roll {}: {}", roll.id(), joined(options.racks)));
+    invocation.show({}, fmt::format("Roll {}: {}{}", roll.id(), joined(options.racks), until));
   roll = run_roll(invocation.client(), roll, options.commands);
   report.write(roll);
   show(invocation, roll);
@@ -85,7 +109,7 @@ std::string choose(Client& client, const Options& options) {
   if (list.rolls().empty()) throw Error(Error::kNotFound, "there has been no roll");
   std::vector<std::string> open;
   for (const Roll& roll : list.rolls()) {
-    if (roll.state() == Roll::RUNNING || roll.state() == Roll::STOPPED) open.push_back(roll.id());
+    if (is_open(roll)) open.push_back(roll.id());
   }
   if (open.size() > 1) throw Error(Error::kInvalid, "say which roll: {} are open", joined(open));
   return open.empty() ? list.rolls().rbegin()->id() : open[0];

@@ -18,7 +18,10 @@ void check_not_draining(const Records& records, const std::string& place) {
 void check_no_command_runs(const Records& records, const std::string& place) {
   for (const auto& [id, stored] : records.rolls.all()) {
     for (const api::Roll::Rack& rack : stored.record.racks()) {
-      if (!is_open(stored.record) || rack.name() != place || !may_be_running(rack)) continue;
+      if (!is_open(stored.record) || rack.name() != place) continue;
+      const bool may_yet_reboot = stored.record.request().await_reboot() &&
+                                  rack.step() == api::Roll::Rack::BOOTING && rack.failure().empty();
+      if (!may_be_running(rack) && !may_yet_reboot) continue;
       throw Error(
           Error::kConflict,
           "roll {1} may be switching {0} off; wait for it, or run `gangway rolls cancel {1}`",

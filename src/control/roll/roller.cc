@@ -4,6 +4,7 @@
 #include "control/requests/cluster_api.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_api.h"
+#include "control/requests/drain_request.h"
 #include "control/roll/hosts_back.h"
 
 namespace gangway::control {
@@ -45,6 +46,18 @@ std::string why_it_failed(const api::Drain& drain) {
          (drain.stalled_on().empty() ? drain.not_safe_because() : drain.stalled_on());
 }
 
+// The racks that are done show how long the commands take.
+std::string why_too_late(const Roll& roll, double drain_seconds) {
+  double work = 0;
+  for (const Roll::Rack& rack : roll.racks()) work = std::max(work, rack.work_seconds());
+  const Duration needed = from_seconds(drain_seconds + work);
+  const Duration left = std::max<int64_t>(0, roll.until_unix_ms() - unix_ms()) * 1ms;
+  if (roll.until_unix_ms() == 0 || needed < left) return "";
+  if (left == 0s) return "the window has ended";
+  return fmt::format("it would take about {}, and the window has {} left", format_duration(needed),
+                     format_duration(left));
+}
+
 }  // namespace
 
 const Roll& stored_roll(const Records& records, const std::string& id) {
@@ -68,6 +81,8 @@ Task<> Roller::take_over(api::RollRequest request) {
     }
   }
   for (Rack& rack : *roll_.mutable_racks()) {
+    if (cluster_.records.open_drains().contains(rack.drain()))
+      check_may_join(reconciler_->record_of(rack.drain()), request.drain());
     const bool has_failed = !rack.failure().empty();
     if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
       set_step(rack, Rack::BOOTING);
@@ -172,22 +187,14 @@ Task<> Roller::start_next_racks() {
   co_await save("", "", names);
 }
 
-// The racks that are done show how long the commands take, and correct a plan that is too short.
+// The racks that are done correct a plan that is too short.
 Task<std::string> Roller::why_window_is_missed(api::DrainRequest next) {
   if (roll_.until_unix_ms() == 0) co_return "";
   const api::Plan plan = co_await DrainApi(coordinator_).plan_drain(next);
   double drains =
       std::max(plan.seconds(), plan.host_seconds()) * (roll_.request().return_guests() ? 2 : 1);
-  double work = 0;
-  for (const Rack& rack : roll_.racks()) {
-    drains = std::max(drains, rack.drain_seconds());
-    work = std::max(work, rack.work_seconds());
-  }
-  const Duration needed = from_seconds(drains + work);
-  const Duration left = std::max<int64_t>(0, roll_.until_unix_ms() - unix_ms()) * 1ms;
-  if (needed < left) co_return "";
-  co_return fmt::format("it would take about {}, and the window has {} left",
-                        format_duration(needed), format_duration(left));
+  for (const Rack& rack : roll_.racks()) drains = std::max(drains, rack.drain_seconds());
+  co_return why_too_late(roll_, drains);
 }
 
 api::DrainRequest Roller::drain_request() const {
@@ -206,6 +213,13 @@ Task<> Roller::start_drain(Rack& rack) {
   api::DrainRequest request = drain_request();
   request.set_request_id(rack.request_id());
   *(rack.step() == Rack::DRAINING ? request.add_places() : request.add_return_to()) = rack.name();
+  proto::DrainRecord emptied;
+  *emptied.mutable_places() = request.places();
+  // A roll that is repeated may have another window than the one in which it started this rack.
+  if (!rack.drains().empty() && !cluster_.records.guests_in(emptied).empty()) {
+    if (const std::string why = co_await why_window_is_missed(request); !why.empty())
+      co_return co_await stop(rack, Roll::WINDOW, why);
+  }
   api::Drain drain;
   DrainApi drains(coordinator_);
   if (const auto error = co_await try_await(drains.start_drain(request, actor_), drain)) {
@@ -252,6 +266,9 @@ Task<bool> Roller::is_safe(Rack& rack) {
 Task<> Roller::allow_command(Rack& rack) {
   if (rack.step() == Rack::DRAINED) {
     if (!co_await is_safe(rack)) co_return;
+    const double way_back = roll_.request().return_guests() ? rack.drain_seconds() : 0;
+    if (const std::string why = why_too_late(roll_, way_back); !why.empty())
+      co_return co_await stop(rack, Roll::WINDOW, why);
     note_boots(cluster_, rack);
     co_await enter(rack, Rack::RUNNING, "is safe to switch off, and its command is to run");
   }

@@ -81,3 +81,18 @@ def test_guests_return_to_their_hosts_and_those_that_cannot_are_named(lab):
     run(lab, "uncordon", "r01", "--return")
     for name in away:
         assert fleet.copies(name) == {homes[name]: Copy("running", True, True)}
+
+
+def test_a_guest_on_a_silent_host_is_not_taken_for_gone(lab):
+    fleet = Fleet(lab)
+    fleet.start(A1, "web")
+    fleet.wait_until_listed({"web": A1})
+    fleet.drain("r01")
+    away = fleet.running()["web"]
+    lab.command("strike", "kill", away)
+    lab.command("strike", "kill", "coordinator")
+    for more in (["--dry-run"], []):
+        assert f"web went to {away}" in run(lab, "uncordon", "r01", "--return", *more, status=1)
+    fleet.cut_power(away, confirm=False)
+    lab.gangway("host", "confirm-off", away)
+    assert "web was not moved" in run(lab, "uncordon", "r01", "--return")

@@ -3,6 +3,7 @@
 import json
 
 import libvirt_qemu
+import pytest
 from domains import Fleet, disk, xml
 from harness import needs_root, wait_for
 from virt import Copy
@@ -10,10 +11,16 @@ from virt import Copy
 pytestmark = needs_root
 
 HOST = "r01-h01"
+# A boot sector that heeds ACPI's power button.
+OBEDIENT = bytes.fromhex(
+    "ba0206 b80001 ef"  # enable the button
+    "ba0006 fb f4 fa ed f6c401 74f7"  # halt until it is pressed
+    "ba0406 b80020 ef ebfe"  # switch off
+).ljust(510, b"\0") + bytes.fromhex("55aa")
 
 
 def monitor(domain, command):
-    libvirt_qemu.qemuMonitorCommand(
+    return libvirt_qemu.qemuMonitorCommand(
         domain, command, libvirt_qemu.VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP
     )
 
@@ -56,3 +63,37 @@ def test_only_a_domain_whose_group_allows_it_is_asked_to_shut_down(lab):
     assert "is transient" in json.dumps(lab.events("transient"))
     assert "could not move: cache." in lab.gangway("drains", "report", status=3).stdout
     assert fleet.copies("cache") == {HOST: Copy("shut off", True, False)}
+
+
+def start_obedient(lab, fleet):
+    """It cannot move, and its group has --shut-down."""
+    lab.layout.guests.mkdir(exist_ok=True)
+    (file := lab.layout.guests / "cache").write_bytes(OBEDIENT.ljust(1 << 20, b"\0"))
+    unsafe = disk(file).replace("type='raw'", "type='raw' cache='unsafe'")
+    domain = fleet.start(HOST, "cache", devices=unsafe)
+    fleet.wait_until_listed({"cache": HOST})
+    lab.gangway("vm", "label", "cache", "--group", "spare")
+    lab.gangway("group", "set", "spare", "--shut-down")
+    return domain
+
+
+def test_a_guest_shuts_down_for_a_drain_unless_it_is_suspended(lab):
+    fleet = Fleet(lab)
+    domain = start_obedient(lab, fleet)
+    wait_for(lambda: "0x0100" in monitor(domain, "i /h 0x602"))
+    domain.suspend()
+    wait_for(lambda: lab.vms()["cache"]["state"] == "suspended")
+    assert "asked to shut down" not in fleet.drain("r01", "--dry-run", status=3)
+    fleet.drain("r01", status=3)
+    domain.resume()
+    wait_for(lambda: lab.vms()["cache"]["state"] == "running")
+    assert "could not move: cache." in fleet.drain("r01")
+    assert fleet.copies("cache") == {HOST: Copy("shut off", True, False)}
+
+
+@pytest.mark.known_issue
+@pytest.mark.xfail(reason="the coordinator does not know which domains are transient")
+def test_the_dry_run_knows_that_a_transient_domain_is_spared(lab):
+    fleet = Fleet(lab)
+    start_obedient(lab, fleet).undefine()
+    fleet.drain("r01", "--dry-run", status=3)

@@ -164,10 +164,10 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
-void foresee_shutdowns(const Records& records, api::Plan& plan) {
+void foresee_shutdowns(const ClusterView& cluster, api::Plan& plan) {
   for (const api::PlannedMove& move : plan.moves()) {
     if (move.refused().empty()) continue;
-    if (!may_be_shut_down(records, move.guest())) return plan.clear_shut_down();
+    if (!may_be_shut_down(cluster, move.guest())) return plan.clear_shut_down();
     plan.add_shut_down(move.guest());
   }
 }
@@ -280,7 +280,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   for (std::string& domain : inactive_domains(cluster, drain))
     plan.totals.add_inactive_domains(std::move(domain));
   if (!is_routed(drain) && std::ranges::none_of(plan.steps, &Plan::Step::may_fit_later))
-    foresee_shutdowns(cluster.records, plan.totals);
+    foresee_shutdowns(cluster, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

@@ -1,5 +1,7 @@
 #include "control/drain/shutdowns.h"
 
+#include "control/requests/guest_state.h"
+
 namespace gangway::control {
 namespace {
 
@@ -10,12 +12,14 @@ constexpr Duration kPatience = 5min;  // as libvirt-guests has by default
 
 }  // namespace
 
-bool may_be_shut_down(const Records& records, const std::string& guest) {
+bool may_be_shut_down(const ClusterView& cluster, const std::string& guest) {
+  const Records& records = cluster.records;
   const proto::GuestRecord* record = records.guest(guest);
   if (record == nullptr || record->has_move() || record->has_uncommitted()) return false;
   const proto::GuestDefinition& definition = record->definition();
   return definition.has_libvirt() && definition.libvirt().manager().empty() &&
-         value_at(records.groups.all(), definition.group()).record.shut_down();
+         value_at(records.groups.all(), definition.group()).record.shut_down() &&
+         describe_guest(cluster, *record).state() != "suspended";  // it would not see the button
 }
 
 bool Shutdowns::step() {
@@ -25,7 +29,7 @@ bool Shutdowns::step() {
   std::vector<const LeavingGuest*> staying;
   for (const auto& [name, entry] : state_.guests) {
     if (entry.stage == Stage::kGone) continue;
-    if (!may_be_shut_down(state_.cluster.records, name)) return false;  // it would be in vain
+    if (!may_be_shut_down(state_.cluster, name)) return false;  // it would be in vain
     staying.push_back(&entry);
   }
   for (const LeavingGuest* entry : staying) {
@@ -49,7 +53,7 @@ Task<> Shutdowns::ask(std::string guest, std::string refusal) {
   bool is_logged = false;
   co_await try_await(cluster.term.write({}, event), is_logged);
   const proto::HostRecord* host = cluster.ledger.hosts.find(state_.guests.at(guest).source);
-  if (!is_logged || host == nullptr || !may_be_shut_down(cluster.records, guest)) {
+  if (!is_logged || host == nullptr || !may_be_shut_down(cluster, guest)) {
     co_await sleep(1s);
     awaited_until_.erase(guest);
     co_return;

@@ -5,7 +5,7 @@
 namespace gangway::control {
 
 // Whether the guest's group would have it shut down, rather than let it stay on a drained host.
-bool may_be_shut_down(const Records& records, const std::string& guest);
+bool may_be_shut_down(const ClusterView& cluster, const std::string& guest);
 
 // Asks the domains that a drain would leave behind to shut down, if all of them allow that. It
 // forces none, and starts none again. Loop only.

@@ -101,7 +101,7 @@ api::RollPlan::Rack foresee(const ClusterView& cluster, const std::string& name)
     rack.set_guests(rack.guests() + 1);
     rack.set_memory_bytes(rack.memory_bytes() + guest.definition().memory_bytes());
     std::string why = ledger::why_it_must_stay(guest.definition());
-    if (why.empty() || may_be_shut_down(cluster.records, each))
+    if (why.empty() || may_be_shut_down(cluster, each))
       why = cluster.why_held_on_host(each, guest.owner());
     if (!why.empty() && rack.obstacles_size() < kMaxObstacles)
       rack.add_obstacles(fmt::format("{}: {}", each, why));

@@ -242,12 +242,12 @@ std::string describe_outcome(const api::Drain& drain) {
   if (moves.committed() > 0 || drain.pause().max_ms() > 0)
     text += fmt::format("Pauses: {}.\n", pauses(drain.pause()));
   if (moves.pauses_over_limit() > 0) {
-    text += fmt::format("{} passed the limit; `gangway drains report` lists every move.\n",
-                        counted(moves.pauses_over_limit(), "pause"));
+    text += fmt::format("{} passed the limit; `gangway drains report {}` lists every move.\n",
+                        counted(moves.pauses_over_limit(), "pause"), drain.id());
   }
   if (moves.read_in_full() > 0) {
-    text += fmt::format("All memory was read in {}; `gangway drains report` says why.\n",
-                        counted(moves.read_in_full(), "pause"));
+    text += fmt::format("All memory was read in {}; `gangway drains report {}` says why.\n",
+                        counted(moves.read_in_full(), "pause"), drain.id());
   }
   if (moves.broken_promises() > 0) {
     text += fmt::format("BROKEN PROMISE: {} left changed pages unread. See `gangway status`.\n",

@@ -81,6 +81,9 @@ def test_guests_return_to_their_hosts_and_those_that_cannot_are_named(lab):
     run(lab, "uncordon", "r01", "--return")
     for name in away:
         assert fleet.copies(name) == {homes[name]: Copy("running", True, True)}
+    for verb in ("watch", "report"):
+        assert "NOT safe to switch off: r01" in lab.gangway("drains", verb, status=3).stdout
+        lab.gangway("drains", verb, ask(lab, "drains", "list")[-1]["id"])
 
 
 def test_a_guest_on_a_silent_host_is_not_taken_for_gone(lab):

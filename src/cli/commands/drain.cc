@@ -24,8 +24,12 @@ void start(Invocation& invocation, const Options& options) {
   run_drain(invocation, request, options);
 }
 
+// A script may switch racks off after `drains watch` or `drains report` exits with 0. So these take
+// a move of chosen guests only by its id.
+enum class Among { kAll, kDrainsOfPlaces };
+
 // The drain that was named; or else the only open one; or else, if none is open, the latest.
-api::Drain choose(Client& client, const Options& options) {
+api::Drain choose(Client& client, const Options& options, Among among) {
   if (!options.id.empty()) {
     check_name("a drain", options.id);
     return client.call<api::Drain>("GET /v1/drains/" + options.id);
@@ -40,6 +44,7 @@ api::Drain choose(Client& client, const Options& options) {
   const api::Drain *open = nullptr, *latest = nullptr;
   for (const api::Drain& drain : list.drains()) {
     if (drain.trial()) continue;
+    if (among == Among::kDrainsOfPlaces && drain.kind() != DrainRecord::EMPTY_PLACES) continue;
     latest = &drain;
     if (drain.state() == DrainRecord::FINISHED) continue;
     if (open != nullptr) {
@@ -48,7 +53,10 @@ api::Drain choose(Client& client, const Options& options) {
     }
     open = &drain;
   }
-  if (latest == nullptr) throw Error(Error::kNotFound, "there has been no drain");
+  if (latest == nullptr)
+    throw Error(Error::kNotFound,
+                "there has been no drain of a rack or host; `gangway drains list` has the ids of "
+                "any others");
   return open != nullptr ? *open : *latest;
 }
 
@@ -61,8 +69,8 @@ auto update_drain(api::UpdateDrain::Action action) {
     if (options.cpu) request.set_cpu_cores(finite_cores(*options.cpu));
     if (options.max_pause)
       request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
-    auto drain =
-        client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
+    auto drain = client.call<api::Drain>(
+        "PATCH /v1/drains/" + choose(client, options, Among::kAll).id(), request);
     if (action == api::UpdateDrain::CANCEL) {
       drain = watch(client, drain, Progress::kNone);
       return invocation.show(to_json(drain), describe_outcome(drain));
@@ -102,11 +110,12 @@ void list(Invocation& invocation, const Options&) {
 
 void attach(Invocation& invocation, const Options& options) {
   const ReportFile report(options.report);
-  see_through(invocation, choose(invocation.client(), options), report);
+  see_through(invocation, choose(invocation.client(), options, Among::kDrainsOfPlaces), report);
 }
 
 void report(Invocation& invocation, const Options& options) {
-  const auto report = fetch_report(invocation.client(), choose(invocation.client(), options).id());
+  const auto report = fetch_report(
+      invocation.client(), choose(invocation.client(), options, Among::kDrainsOfPlaces).id());
   invocation.show(to_json(report), describe_report(report));
   invocation.status = status_of(report.drain());
 }

@@ -24,7 +24,7 @@ class Routes {
       fill(in, pattern, request);
       const Out out = co_await handler(std::move(in), request);
       // A fleet's list would hold up the loop for long enough to end the coordinator's term.
-      const auto print = [&] { return print_json(to_json(out)) + "\n"; };
+      const auto print = [&] { return print_message(out) + "\n"; };
       co_return Response{"application/json", co_await blocking().run(print)};
     });
   }

@@ -12,6 +12,11 @@ using google::protobuf::Message;
 using Field = google::protobuf::FieldDescriptor;
 using Reflection = google::protobuf::Reflection;
 
+bool is_list(const Field* field) {  // of messages
+  return field != nullptr && field->is_repeated() && !field->is_map() &&
+         field->message_type() != nullptr;
+}
+
 // `index` counts only if the field is repeated.
 Json value_of(const Message& message, const Field* field, int index) {
   const Reflection* reflection = message.GetReflection();
@@ -121,22 +126,64 @@ void read_fields(const Parsed& object, Message& message) {
   }
 }
 
+// The entries of a list are taken as they are parsed, since a tree of them all costs twice as much.
+void read_text(std::string_view text, Message& message) {
+  const Field* field = nullptr;
+  const auto keeps = [&](int depth, Parsed::parse_event_t event, Parsed& parsed) {
+    if (depth == 1 && event == Parsed::parse_event_t::key)
+      field = message.GetDescriptor()->FindFieldByName(parsed.get<std::string>());
+    if (depth != 2 || event != Parsed::parse_event_t::object_end || !is_list(field)) return true;
+    read_value(parsed, message, field);
+    return false;
+  };
+  read_fields(Parsed::parse(text, keeps), message);
+}
+
 }  // namespace
 
-Json to_json(const Message& message) {
+static Json object_of(const Message& message, bool with_lists) {
   // An ordered object copies all its values as it grows, and searches them for each new key.
   Json::object_t object;
   object.reserve(message.GetDescriptor()->field_count());
   for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
     const Field* field = message.GetDescriptor()->field(i);
     if (field->is_repeated()) {
-      object.emplace_back(field->name(), values_of(message, field));
+      object.emplace_back(field->name(),
+                          with_lists || !is_list(field) ? values_of(message, field) : Json());
     } else if (field->containing_oneof() == nullptr ||
                message.GetReflection()->HasField(message, field)) {
       object.emplace_back(field->name(), value_of(message, field, 0));
     }
   }
   return object;
+}
+
+Json to_json(const Message& message) { return object_of(message, /*with_lists=*/true); }
+
+std::string print_list(const Message& message, const std::string& name, int indent) {
+  const Field* field = message.GetDescriptor()->FindFieldByName(name);
+  const size_t end = indent < 0 ? 1 : 2;  // "]", perhaps on a line of its own
+  std::string text = "[]";
+  for (int i = 0; i < message.GetReflection()->FieldSize(message, field); ++i) {
+    Json alone = Json::array();
+    alone.push_back(value_of(message, field, i));
+    std::string entry = print_json(alone, indent);
+    if (i > 0) entry[0] = ',';
+    text.resize(i > 0 ? text.size() - end : 0);
+    text += entry;
+  }
+  return text;
+}
+
+std::string print_message(const Message& message) {
+  std::string text = "{";
+  const Json object = object_of(message, /*with_lists=*/false);
+  for (const auto& [name, value] : object.get_ref<const Json::object_t&>()) {
+    text += fmt::format("{}\"{}\":", text.size() > 1 ? "," : "", name);
+    text += is_list(message.GetDescriptor()->FindFieldByName(name)) ? print_list(message, name)
+                                                                    : print_json(value);
+  }
+  return text + "}";
 }
 
 std::string print_json(const Json& json, int indent) {
@@ -151,7 +198,7 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
   if (unknown == UnknownFields::kIgnore) {
     try {
       message.Clear();
-      return read_fields(Parsed::parse(text), message);
+      return read_text(text, message);
     } catch (const Json::exception& error) {
       throw failure(error.what());
     }

@@ -16,6 +16,12 @@ Json to_json(const google::protobuf::Message& message);
 // Never throws: bytes that are not UTF-8, as a peer's error text may hold, are replaced.
 std::string print_json(const Json& json, int indent = -1);
 
+// As print_json() of to_json(), for a whole message or one of its lists. They never hold a tree of
+// all entries, which for a fleet's guests would take most of the time.
+std::string print_message(const google::protobuf::Message& message);
+std::string print_list(const google::protobuf::Message& message, const std::string& name,
+                       int indent = -1);
+
 // kIgnore is for what to_json() has written, in any release. It takes no other spelling, and is
 // several times as fast as the library.
 enum class UnknownFields { kRefuse, kIgnore };

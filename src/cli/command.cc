@@ -61,11 +61,11 @@ Client& Invocation::client() {
 
 void Invocation::show(const Json& result, std::string_view words, Words kind) const {
   const bool is_exact = kind == Words::kExact && isatty(STDOUT_FILENO) == 0;
-  fmt::print("{}{}",
-             json       ? print_json(result, 2)
-             : is_exact ? std::string(words)
-                        : printable(words),
-             json || !words.ends_with('\n') ? "\n" : "");
+  print_result(json ? print_json(result, 2) : is_exact ? std::string(words) : printable(words));
+}
+
+void print_result(std::string_view text) {
+  fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
   if (std::fflush(stdout) != 0 && errno != EPIPE)  // a reader such as `head` may have enough
     throw Error(Error::kFailed, "writing the result: {}", std::generic_category().message(errno));
 }

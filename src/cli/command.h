@@ -59,4 +59,6 @@ void add_status_commands(CLI::App& app, Invocation& invocation);
 void add_doctor_command(CLI::App& app, Invocation& invocation);
 void add_certs_commands(CLI::App& app, Invocation& invocation);
 
+void print_result(std::string_view text);  // as Invocation::show() does, once it has the text
+
 }  // namespace gangway::cli

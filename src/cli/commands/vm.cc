@@ -43,13 +43,6 @@ api::VmList wait_for_guests(Client& client, const std::string& route,
   }
 }
 
-// A fleet's list takes a good part of a second to convert, or to copy.
-Json vms_if_wanted(const Invocation& invocation, const google::protobuf::Message& list) {
-  Json vms;
-  if (invocation.json) to_json(list)["vms"].swap(vms);
-  return vms;
-}
-
 void show_started(Invocation& invocation, const api::VmList& list, std::string words = "") {
   size_t running = 0;
   for (const api::Vm& vm : list.vms()) {
@@ -63,7 +56,7 @@ void show_started(Invocation& invocation, const api::VmList& list, std::string w
     }
     invocation.status = kError;
   }
-  invocation.show(vms_if_wanted(invocation, list), words + counted(running, "guest") + " running.");
+  invocation.show(to_json(list)["vms"], words + counted(running, "guest") + " running.");
 }
 
 api::VmNames names_in(const Options& options) {
@@ -106,7 +99,11 @@ void list(Invocation& invocation, const Options& options) {
     query += fmt::format("{}{}={}", query.empty() ? '?' : '&', filter, value);
   }
   const auto list = invocation.client().call<api::AllVms>("GET /v1/vms" + query);
-  invocation.show(vms_if_wanted(invocation, list), describe_vms(list));
+  if (invocation.json) {
+    print_result(print_list(list, "vms", 2));
+  } else {
+    invocation.show({}, describe_vms(list));
+  }
   if (list.silent_hosts().empty()) return;
   fmt::print(stderr, "Silent hosts, whose guests may be missing here or out of date: {}.\n",
              joined(list.silent_hosts()));

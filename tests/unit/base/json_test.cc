@@ -18,6 +18,19 @@ api::Report sample_report() {
   return report;
 }
 
+TEST(Json, TheQuickWaysAgreeWithThePlainOnes) {
+  api::Report report = sample_report();
+  report.add_moves()->set_id(~uint64_t{0});
+  for (const api::Report& each : {report, api::Report()}) {
+    EXPECT_EQ(print_message(each), print_json(to_json(each)));
+    EXPECT_EQ(print_list(each, "moves", 2), print_json(to_json(each)["moves"], 2));
+    api::Report quick, plain;
+    parse_json(print_message(each), quick, UnknownFields::kIgnore);
+    parse_json(print_message(each), plain, UnknownFields::kRefuse);
+    EXPECT_EQ(quick.DebugString(), plain.DebugString());
+  }
+}
+
 TEST(Json, CountsAreNumbersAndIdsAreStrings) {
   const Json json = to_json(sample_report());
   EXPECT_EQ(json["drain"]["cap_bits_per_second"], 25'000'000'000);

@@ -30,3 +30,4 @@ A plan that tries hosts one by one could take as many rounds as there are racks.
 - A failed question made its host count as silent for a minute. A change of a rack's leader would then have sent that rack's domains elsewhere. Now the question is repeated, and only lateness counts.
 - The answers were to be shared by all drains. But each drain or dry run must see a host as it is after that command, and a repeated dry run would then have kept a slow drain from ever having its answers.
 - If moves start with the first answer, they can take the room of a domain that turns out to have only one host. So the first moves wait for the first plan's answers, for at most a second.
+- Whether the hosts in doubt had been asked was judged need by need. If some refused a domain's directory and the others its disk, it waited for hosts that had answered. A test showed that once in four runs.

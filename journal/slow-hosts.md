@@ -92,3 +92,13 @@ the faster neighbour. That change came after these runs.
 - On a machine that is overloaded as a whole, a sound host is now and then called short of cores for a few seconds.
 - A slow link cannot be told in a rack of two hosts. A verdict is forgotten when the drain ends.
 - A source with a link of 50 Mbps and many open moves can lose a connection to TCP's timeouts. That move is aborted.
+
+## The thresholds
+
+If work waits for a host's link, disk or cores in a drain, the host runs a **probe** of at most 300 ms, which counts all the work done meanwhile. It is **slow** if two probes in
+a row give under a third of what two neighbours get, until it gets half. At most half of a rack's hosts count as slow. (`rack/health/`, `rack/host_flags.h`)
+
+A slow host has not failed, so no page crosses again. One that is short of cores runs its heavy jobs one at a time, and sends heartbeats unasked. (`base/starvation.h`)
+
+A slow leader stops granting before it names a successor, which can therefore grant 150 ms later. A sync that waited for a slow mirror goes on at the next.
+A destination that is not slow, but would finish late, loses some guests, and keeps the moves that are half done.

@@ -112,3 +112,9 @@ glibc to give freed memory back, although it allocates with jemalloc.
 - A second attempt at a heavy writer decompresses a whole frame for each scattered page. In one run of `deep` with four such attempts, zstd took 508 s.
 - A destination holds about 3% of an arriving guest's memory in tables, and `busy-hosts` peaked at 640 MiB. The aim is 256 MiB and 2%.
 - The shards of a log's index all double at about the same moment, on the loop.
+
+## Smaller rules of a transfer
+
+- Among clones, a source offers a run of pages that both ends have seen before by its first fingerprint alone (`page/fingerprint_predictor.h`).
+- A destination checks a page's bases first. If one is missing or wrong, it pulls the page again without bases.
+- Each end confirms its move with the ledger every few seconds, in case nobody tells it of an abort.

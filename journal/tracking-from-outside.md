@@ -90,3 +90,17 @@ We had expected late tracking to cost bytes, since a move no longer knows at its
 the page is then found to have changed. **It did cost 14% more CPU**, most of which was [won back elsewhere](cpu.md). A profile on a busy machine points to two causes. Each move sweeps its guest
 three times, and each sweep now copies the memory first. The destination also copies each huge page that a late write has split, in order to join it again.
 The tuning (a buffer on the stack, joining in batches, fewer calls to protect) gained nothing that these runs can show.
+
+## The intervals and thresholds
+
+The background hasher:
+
+- A sample of up to 512 pages, read every 20 s, gives the rate of writing. If 3% of it was zero and has been filled, all such pages are hashed.
+- So hashes may be old. A survey and a move each begin by comparing one page in 128 with its hash, and hash the parts that differ again.
+- `process_vm_readv` would undo KSM's merging. A guest that has merged pages is read through `/proc/PID/mem`, which is half as fast.
+
+A scan joins the ranges that it protects across gaps of up to 32 pages. If the daemon dies, `khugepaged` joins the split huge pages in its own time.
+The self-test tries writes, pins and discards on small and huge pages of the daemon's own.
+
+The daemon lifts a throttle while the move has sent nothing for 3 s.
+It also does so once the preparation of the pause has waited for about 6 s, and 2 s more for each GB of the guest, as it does for a destination that cannot reach the store.

@@ -126,3 +126,8 @@ Our first guess was the firmware in each device state. With that gone, a run sti
 | **up to 6 ms, while that is under 32 KiB** | 10.00 | 11.33 | 45.8 | 111 |
 
 Nothing changes below about 12 Mbps or above 87. Longer grants would save more, but a paused guest waits behind one at each message. They were not tried.
+
+## How a host uses its share
+
+Each copy of a call to the ledger needs a grant, or room in its host's share, which includes handshakes. Handovers, elections and check-ins go first, and a third is theirs alone. Small calls use another third first.
+Beyond that, calls use the share only while they get no grant. A request that is larger than the share leaves slowly, and such a reply comes in pieces. A host's list of guests crosses again only if it has changed.

@@ -69,3 +69,55 @@ it sent the frames in order, so moves to that host stood still for all that time
 mirror from its last synced frame, but it would have to show that its disk is the same, and that does not help when a
 mirror is lost for good. Instead new frames now overtake the backlog. That is possible only because a pause no longer waits
 for a sync: pages flow and guests resume, and only the report "committed" waits for the backlog.
+
+## The rules in full
+
+[docs/vault.md](../docs/vault.md#maintenance) has their outline.
+
+`agent/images/vault_reconciler.cc` asks the ledger which replicas this host must hold, and passes the answer to
+`ImageRepairer`, `Scrubber` and `VaultGc`. It asks when the coordinator tells it to, every 3 s during a drain,
+and otherwise every minute. The coordinator chooses the holders (`control/controllers/image_replicas.cc`).
+
+- **Repair.** A host that should hold an image reads each frame, and fetches from another holder any
+  that is missing or damaged. That is how a lost replica is rebuilt, how damage is repaired, and how a
+  host with an old or empty disk catches up. Two replicas that are damaged in different frames
+  repair each other. If any frame was fetched, the host then hashes the whole replica, which counts only if it matches
+  the root. If it does not match, the host looks for a holder whose replica does (`replication/repairing_reader.cc`).
+- **Scrubbing.** Each host reads its images, and all of the logs that are still growing, in random order.
+  Passes follow each other during a drain and for ten minutes after, and then come six hours apart. They read
+  16 MB/s, and at most 500 frames a second. Once the drain is over they read eight times as fast, until every new
+  image has had a whole pass.
+  At the first damaged frame the host checks everything at full speed. So it does when an export meets one, or another host's repair (at most every 10 minutes).
+  A growing log and its mirror repair each other,
+  so that a new image does not begin with a damaged replica.
+- **Garbage collection.** When a drain has finished, frames that no image needs are punched out of the file, and a
+  log with no image is deleted. Nothing is moved or rewritten, so a crash can only leave garbage behind.
+- **A full disk.** Frames that the disk refuses stay in memory and are tried again. Meanwhile moves to
+  that host abort, and a mirror that is full is replaced. When the drain ends, the refused frames that no image needs
+  are dropped, and garbage is collected without any write to the log. Until then nothing of that drain is
+  collected, because a later image may use any of its frames. A replica with a frame that is only in memory does not count.
+- **A disk that fails under a live daemon.** A disk has *failed* while it returns errors other than "full", and for 5 s after the last.
+  It has also failed while a read, write or sync has taken over 10 s. A disk that has lately finished a call that slow gets twice
+  as long, up to 2 minutes. An idle disk is probed every 20 s. The host says so in its record, and `gangway host list` shows `FAILED`.
+  Moves to it abort, a log that it mirrors goes to another host, and its replicas are made again elsewhere. Until those are whole it keeps its
+  own and serves what it can read, also from a read-only disk. A frame that cannot be read now never counts as damaged. (`vault/disk.h`)
+- **A failed sync.** The kernel may have dropped what it held. So each frame that was not yet synced is read back, checked and written
+  again, before any sync of that log succeeds. A frame that has gone is repaired like any other.
+- **A file that is removed or replaced** is noticed at the next sync, scrubbing pass or probe, and its frames are fetched again.
+- **A restart during a drain.** The daemon lists the drain's logs, 16 segments at a time, to learn which pages
+  it has. Its rack waits at most a second for that, and the index learns of the rest later. The restarted host
+  serves no shard of the index until the drain is over, so no shard has to be rebuilt a second time. It also
+  reads all its images, at full speed. The host that it mirrored sends its whole log to a new mirror, which
+  takes about a second for each gigabyte. New frames go first, so moves to that host go on and their guests
+  resume. Only their commits wait for the older frames.
+
+A host that was to have a replica is not forgotten until `copies` others have one. If a copy inside the rack takes over 10 s, plus a second for each 20 MB of the guest, one more host is asked, up to twice.
+A guest's previous image is rebuilt too while its move is uncommitted.
+
+**Rebuilds and restores go before a drain.** While one is under way on a host, moves in their first round send little to that host, or to a host that it
+mirrors. Its disk writes the rebuild's frames first, unless a paused guest is waiting. On an uplink they [go first too](../docs/cap.md). A copy from another rack never holds up
+a rebuild from a neighbour.
+
+An off-rack replica's new holder makes each frame anew, and pads it to its old size. After a failure a frame is copied as it is. Logs are written with direct I/O if the file system supports it.
+
+Nearly every frame has a page that is still needed. So the image of a guest of 1 GiB that compresses to half took 487 MB while it wrote 2 MB/s, and 848 MB at 500 MB/s.

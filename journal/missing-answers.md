@@ -79,3 +79,16 @@ No transaction can depend on an unreadable record (`watch_cache.h`), and `status
 | a guest's memory | `guest_pages.cc` | a miss, or the instance has died | pages are checked by digest, or the move is aborted |
 | a disk's path | `needs.cc`, `open_disks.cc`, `same_disks.cc` | a dry run may pass it | the move itself compares the open files, and fails |
 | the machine's ids | `daemon/guest_host.cc` | any machine of that name is the same | **only if** both files are missing; one that still answers is refused all the same |
+
+## What an unreadable record holds up
+
+If it is a guest's record, that guest runs on, but it is not moved, restarted or deleted. Other guests move as usual.
+The hosts that the record may name keep all their images, and are not called safe to switch off. Those are the hosts of
+its last readable version, or all hosts if the coordinator has restarted since. An unreadable record of a host keeps all
+hosts from being called safe. A drain that such a record concerns ends as `INCOMPLETE`. An unreadable dispute holds up every restart.
+A guest's record that the coordinator has never read may be of any group. So guests of groups that have rules are not moved, and those that need separate hosts are not put on a new one.
+While it has never read the settings of a silent control host, no surplus replica is removed. A drain's report says how many unreadable moves its counts may lack.
+The records of the coordinator's election and of a control host's settings are simply written again.
+
+A damaged key can hide a record, and no checksum shows that. So a control daemon loads the records from two members that agree. If only two answer, and they differ, it waits for a third, and logs `no two members of the store have the same records`.
+If a page of records does not come within 20 s, as behind a slow link, it tries again with smaller pages.

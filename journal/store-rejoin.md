@@ -33,3 +33,35 @@ So only the first by name plans, and its orders carry tickets that any later hal
   apart. A founder seems to wait a second for each peer whose port is open but not served yet.
 - A keeper that tried to promote its member whenever that had no leader sat out a 3 s timeout just
   when it should have been comparing logs. It now promotes only a learner.
+
+## Every case
+
+| the supervisor finds | it does |
+|---|---|
+| its member was up to date earlier in this boot, and no file has been put back since | starts the member as it is, unless another supervisor says that it runs a different store. On a full disk it waits |
+| a healthy majority of the others | removes its member, adds a learner (a member without a vote) with an empty log, and promotes it when it has caught up. Until then the old log is kept in `store/previous` |
+| a healthy majority that lacks decisions of its own log | waits, and logs `WRONG STORE` |
+| no majority, and every supervisor answers | all supervisors stop their members and compare the logs. The members with the most advanced log start. Others start with them only as a minority. The rest then rejoin as learners. A member whose log lacks its promotion takes no part, and is no lost disk. A promotion in the most advanced log is taken as committed |
+| no log and no records anywhere | creates a new store. Every supervisor must be up for that |
+| a [restored backup](../docs/store.md#backup-and-restore) on every member | starts them all |
+| no log anywhere, but records on some disks | waits, and logs that |
+| no majority, and a supervisor does not answer | waits, and logs whom it waits for |
+| no majority, and the supervisors' `store.members` differ on the address of the first member, by name, that is not abandoned | waits, since that machine may have been replaced. That member's supervisor logs what to correct |
+| no majority, and a majority of the disks are empty or damaged | waits, and logs that |
+
+Beside etcd waits a shell, `gangway-seal`, which writes a seal on the disk once etcd has ended. No snapshot that was taken earlier has that seal.
+If that shell is killed too, the member is treated as after a reboot.
+
+The supervisor reads etcd's write-ahead log itself, and that format is private to etcd. So it runs only etcd
+3.4 and 3.5, with which it is tested. It refuses any other version before it changes anything. A bad record counts as
+the end of the log only if it is a write that a loss of power interrupted. Any other bad record makes the log
+*damaged*. A damaged log counts as a lost disk, and no new store is created over it. So does, for a minute, a member whose etcd
+has died three times without serving, unless its disk is full. But if no damage is found in its database, and its log is the longest,
+the supervisors wait for it, and log that. Mend the cause, or [abandon](../docs/store.md#if-a-member-will-not-come-back) that member.
+
+Members rejoin one at a time. With five, one that dies while it is rejoining holds the next up for 20 s, and then counts as down. A replaced machine that is switched on again waits, and logs why.
+Until the new machine's member has joined and its control daemon has run, that member may stand in any rack, as one without `rack` may.
+
+`--abandon` has no more effect once the store works again. If one of the two that remain of three was rejoining, the other starts as the only member, and takes the rest in again.
+If you abandon a majority, and their successors have other addresses, the member with the best log starts as the only one, after about 20 s.
+If another member's disk was also lost or rolled back, the ledger may name a host that a guest has already left.

@@ -53,3 +53,19 @@ must know each as finished. That needs one empty key for each drain whose record
 | a refusal by the ledger: no answer yet | An order fails, and a commit becomes an abort |
 | a bad record in etcd's log: its end | Only if a sector of it is all zeros, in the last segment, which is etcd's own test for a torn write. Otherwise the disk counts as lost |
 | any etcd: the one that was tested | The keeper refuses to start another. To refuse only at a revival would be found out during a blackout |
+
+## The waits after an acceptance
+
+A host's dispute keeps it from being called safe until it has named the guests that the store does not manage. A daemon that restarts looks for them before it registers.
+
+- The store may have such a guest on another host. Nothing is restarted until the accepted hosts have said what they run,
+  and a guest that one of them runs is not restarted at all. Emulated guests also wait for each host that was silent at the acceptance, unless it is known to be off.
+- An emulated guest whose host has not been heard from in the boot that the backup knows may have left it. It waits while the store has other hosts than the lost one had.
+  Not even its own host starts it while a host is silent. `gangway vm reboot` ends the wait.
+- A host that only the lost store knew may stand in any rack. So no place is called safe until this store has the same hosts: start their daemons, and forget those that had been forgotten.
+  If that cannot be, make sure that `gangway host list` has every host that may run a guest, and run `gangway store accept ID --no-hosts-missing`.
+  Meanwhile `gangway status` says `OTHER HOSTS`. A repeated acceptance goes by the latest that any host has seen of the store that was lost last.
+  If a store is lost while it still waits for such hosts, only `--no-hosts-missing` ends the next one's wait. The same holds if hosts bring marks of different losses or restores, and one of those had hosts that neither the last one nor this store has.
+  It also holds for such a mark of the same loss, unless two hosts have brought later ones in the same acceptance: one host alone may lie.
+
+A supervisor notes every 2 s, in `store/etcd/history`, which store its log belongs to. No store is started from logs of which one has decisions that the others lack.

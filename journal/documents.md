@@ -49,3 +49,10 @@ The package, systemd, upgrades, the web page and most rows of the table of failu
 - `gangway status` says `silent` where all else says "unreachable". After `uncordon`, `drains watch` tells the operator to drain again.
 
 `uncordon` also said nothing of a rack's hosts that stay cordoned. [That has been mended](second-reading.md).
+
+## The design notes
+
+Eight pages had 22,000 words, since each fix had added its rule and its numbers. They now keep the reasons, limits, formats and procedures. Thresholds, rare cases and single runs
+are at the end of their subjects' entries here. Half the length would have cost limits that an operator must know, so the notes stopped at about 14,000 words.
+
+Two things had become false. The source tree had libvirt under `src/guest/`. And `store.md` still told how domains are restarted after an acceptance, although Gangway restarts none.

@@ -49,3 +49,39 @@ So entries are now converted one at a time. Three alternate runs, of three lists
 | one entry at a time | 0.56 to 1.02, median 0.72 | 0.63 to 0.90, median 0.75 |
 
 Sending the command protobuf's own encoding would be faster still. It was not built: the command would no longer use the API as others do.
+
+## Where that ended
+
+### 1,280 domains on one machine
+
+    bench/libvirt/table RESULTS tiny-160@25Gbps tiny-1280@25Gbps
+
+Real domains of 32 MiB leave hosts of 20, so this is the fixed cost of a move. All hosts share one idle machine of 32 cores. One run each at `1611cdcc`, with libvirt 11.3.
+
+| domains, hosts | drain | pause: median, worst | aborts | CPU of all processes for a move | `virsh migrate`, 64 at once |
+|---|---|---|---|---|---|
+| 160, 16 | 8.1 s | 86, 180 ms | 0 | 1.1 s | 4.0 s |
+| 1,280, 128 | 70.8 s | 83, 185 ms | 0 | 1.3 s | 29.7 s |
+
+### 400 racks
+
+    cmake --build build --target all bench-simulated-racks
+    bench/control_plane/run.py [--racks 40] [--pods 10] [--cap RATE]
+    bench/control_plane/commands.py
+
+Three real control hosts and a real etcd serve simulated racks of 32 hosts, each with 20 domains of 8 GiB. 1% of the hosts that stay are silent.
+No page moves, so these figures show only the control plane. Each drain empties two racks, at a cap of 200 Gbps, or 150 for ten at once. Single runs, on 16 cores of a busy machine.
+
+| | 40 racks, one drain | 400 racks, one drain | 400 racks, ten drains |
+|---|---|---|---|
+| dry run | 0.8 s | 0.9 s | 2.1 to 3.4 s, in four runs |
+| hosts asked in the drain; needs put to them | 349; 7,842 | 350; 7,842 | 4,180; 118,641 |
+| drain; its plan | 53; 42 s | 45; 42 s | 99; 58 s |
+| growth of the store | 8 MiB | 8 MiB | 81 MiB |
+| coordinator's memory | 146 MiB | 841 MiB | 1,051 MiB |
+| idle coordinator, as a share of a core | 4% | 14% | |
+
+With 25,600 domains, `gangway vm list` takes 0.6 to 1.0 s, and every other list under 0.2 s.
+
+Where only one rack in ten had the storage, the dry run took 2.9 s. At 130 moves a second, the coordinator used one core, and the busiest member of etcd three.
+From a coordinator's death until the next ordered moves took 10 s with 400 racks.

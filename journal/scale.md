@@ -1,7 +1,7 @@
 # A rack of 32 hosts, and the whole index
 
 Figures marked *busy* are single runs beside other work, and compare only roughly. The others are from an
-idle machine, as in `docs/scaling.md`.
+idle machine, as in [large-emulated-runs.md](large-emulated-runs.md).
 
 **The first run collapsed.** A fifth of `wide` took 156 s where its floor was 9, with 394 aborts (busy).
 The uplink was not full, so admission added moves up to its limit of 64 in all; they shared the processors,

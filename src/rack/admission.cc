@@ -42,6 +42,15 @@ double seconds_left(const proto::MoveOrder& order, double share_left) {
   return 2 * share_left * order.host_seconds();
 }
 
+// A domain's move needs a moment to show how much it can send. Moves that are started meanwhile
+// cannot be taken back, and would all share the uplink, and end, together.
+bool is_starting(const Admission::Move& move) {
+  constexpr int kTicksToFullSpeed = 3;
+  constexpr int kMostTicksToStart = 10;
+  return !move.order.uuid().empty() && !move.progress.bulk_done() &&
+         move.ticks_sending < kTicksToFullSpeed && move.ticks < kMostTicksToStart;
+}
+
 }  // namespace
 
 void Admission::set_orders(const proto::SyncRack& sync_request) {
@@ -52,10 +61,15 @@ void Admission::set_orders(const proto::SyncRack& sync_request) {
 }
 
 void Admission::observe(double waiting, double used) {
+  for (auto& [id, move] : running_) {
+    ++move.ticks;
+    move.ticks_sending += move.progress.share_left() < 1;
+  }
   const size_t bulk = count_bulk();
+  const bool may_grow = std::ranges::none_of(running_ | std::views::values, is_starting);
   if (waiting > 2 * kMinWaitingShare * bulk) {
     limit_ = std::max(kMinMoves + 1, std::min(limit_, bulk)) - 1;
-  } else if (waiting < kMinWaitingShare * bulk && bulk >= limit_) {
+  } else if (waiting < kMinWaitingShare * bulk && bulk >= limit_ && may_grow) {
     // The emptier the uplink, the larger the step: an idle one doubles the limit.
     const auto step = static_cast<size_t>(1 + limit_ * std::max(0.0, 1 - used));
     limit_ = std::min(max_moves(), limit_ + step);

@@ -27,6 +27,7 @@ class Admission {
     proto::MoveOrder order;
     proto::MoveProgress progress;
     double priority = 0;
+    int ticks = 0, ticks_sending = 0;
   };
 
   // The orders replace the last ones. Running moves are not affected.

@@ -98,6 +98,13 @@ TEST_F(Admissions, StartTheNextMoveBeforeTheOthersRunOutOfPages) {
   EXPECT_EQ(admit_all(), 5);
 }
 
+TEST_F(Admissions, DoNotTakeDomainsThatAreStartingForSlowOnes) {
+  order(100);
+  for (int id = 1; id <= 100; ++id) order_of(id).set_uuid("a domain");
+  EXPECT_EQ(run_ticks(6, 0.001), 4);
+  EXPECT_EQ(run_ticks(6, 0.001), 8);
+}
+
 TEST_F(Admissions, BoundTheMovesOfAHostEvenIfNoneOfThemEnds) {
   order(100);
   for (int id = 1; id <= 100; ++id) order_of(id).set_source("one");

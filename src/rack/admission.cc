@@ -110,6 +110,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
     }
     const bool critical = kStartMargin * seconds_left(order, 1) > uplink_seconds;
     if (!critical && (is_full_for(order) || (has_heavy_writer && is_heavy_writer(order)))) continue;
+    if (!order.uuid().empty() && has_enough_to_send(order.source())) continue;
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
     best = &order;
@@ -157,6 +158,24 @@ void Admission::set_priorities(double uplink_seconds) {
     const double writes = move.order.write_bytes_per_second() / cap_ * running_.size();
     move.priority = std::clamp(writes, longest > 0 ? move.priority / longest : 0, 1.0);
   }
+}
+
+// Two large moves can use all of a host's cores. It gets another only once they have left some
+// free.
+bool Admission::has_enough_to_send(const std::string& source) const {
+  constexpr int kLargeMoves = 2;
+  constexpr double kLargeSeconds = 0.75;  // shorter ones mostly wait for libvirt
+  int large = 0;
+  bool may_be_short = short_of_cores_.contains(source);
+  for (const auto& [id, move] : running_) {
+    if (move.order.source() != source || move.progress.bulk_done() ||
+        move.order.host_seconds() < kLargeSeconds) {
+      continue;
+    }
+    ++large;
+    may_be_short |= is_starting(move);
+  }
+  return large >= kLargeMoves && may_be_short;
 }
 
 // Counts how often the order shares a host or a destination rack with a move that is sending cold

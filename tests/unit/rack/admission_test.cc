@@ -105,6 +105,21 @@ TEST_F(Admissions, DoNotTakeDomainsThatAreStartingForSlowOnes) {
   EXPECT_EQ(run_ticks(6, 0.001), 8);
 }
 
+TEST_F(Admissions, GiveASourceAThirdLargeDomainOnlyIfItHasCoresLeft) {
+  order(10);
+  for (proto::MoveOrder& each : *sync_request_.mutable_orders()) {
+    each.set_uuid("a domain");
+    each.set_source("one");
+    each.set_host_seconds(100);  // so it is critical
+  }
+  EXPECT_EQ(admit_all(), 2);
+  for (const uint64_t id : {1, 2}) tell(id, 0.9);
+  admission_.set_short_of_cores({"one"});
+  EXPECT_EQ(run_ticks(5, 0.001), 2);
+  admission_.set_short_of_cores({});
+  EXPECT_EQ(admit_all(), 3);
+}
+
 TEST_F(Admissions, BoundTheMovesOfAHostEvenIfNoneOfThemEnds) {
   order(100);
   for (int id = 1; id <= 100; ++id) order_of(id).set_source("one");

@@ -12,6 +12,8 @@ namespace {
 // The ends of moves for each core: at first, and at most. A move sleeps for much of its time.
 constexpr double kFirstPerCore = 2;
 constexpr double kMostPerCore = 3;
+// A little more than a leader starts. A host that hangs must not use up a common limit.
+constexpr double kMostOfHost = 10;
 // Below this the guests are the likelier cause of long pauses, and fewer moves only cost time.
 // A common limit never goes lower, or one host's trouble would hold up all the others.
 constexpr double kHarmlessPerCore = 1;
@@ -46,7 +48,9 @@ std::vector<Overload::Limit*> Overload::limits_of(Ends ends) {
       limit.name = name.empty() ? "the machine of " + host->name() : name;
       limit.cores = host->cores();
       if (name.empty()) limit.least = kHarmlessPerCore * limit.cores;
-      limit.allowed = kFirstPerCore * limit.cores;
+      limit.most = kMostPerCore * limit.cores;
+      if (!name.empty()) limit.most = std::min(limit.most, kMostOfHost);
+      limit.allowed = limit.first = std::min(kFirstPerCore * limit.cores, limit.most);
     }
   }
   return found;
@@ -78,7 +82,7 @@ void Overload::note_pause(Ends ends, double share, Time ordered, Time now) {
       limit->cut(std::max(kDeepestCut, (kShortPause + kLongPause) / 2 / share),
                  share >= 1 ? 0 : kHarmlessPerCore, now);
     } else if (share < kShortPause && now >= limit->grows_from) {
-      limit->allowed = std::min(limit->allowed + kGrowth, kMostPerCore * limit->cores);
+      limit->allowed = std::min(limit->allowed + kGrowth, limit->most);
     }
   }
 }
@@ -92,7 +96,7 @@ void Overload::note_core_wait(const proto::HostRecord& host, Duration wait, Dura
     if (starvation(wait, max_pause) >= 1) {
       limit->cut(kDeepestCut, kHarmlessPerCore / starvation(wait, max_pause), now);
     } else if (now >= std::max(limit->short_until, limit->grows_from) &&
-               limit->allowed < kFirstPerCore * limit->cores) {
+               limit->allowed < limit->first) {
       limit->allowed += std::max(1.0, kGrowth * limit->allowed);
       limit->changed_at = now;
     }

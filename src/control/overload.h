@@ -33,7 +33,7 @@ class Overload {
   struct Limit {
     std::string name;
     double cores = 0;
-    double least = 1;
+    double least = 1, first = 0, most = 0;
     double allowed = 0;
     int used = 0;
     int alone = 0;

@@ -32,6 +32,21 @@ bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
   });
 }
 
+// A host that is not being emptied may hide a chosen guest only until that has moved.
+Names hosts_to_be_sure_of(const Records& records, const proto::DrainRecord& drain) {
+  Names moved, hosts = records.hosts_in(drain);
+  for (const std::string& name : records.moves_of(drain.gang().id())) {
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    if (move.outcome() == proto::MoveRecord::COMMITTED) moved.insert(move.guest());
+  }
+  const Names sources = records.sources_of(drain);
+  for (const proto::DrainRecord::Route& route : drain.routes()) {
+    if (!moved.contains(route.guest()) && sources.contains(route.source()))
+      hosts.insert(route.source());
+  }
+  return drain.routes().empty() ? sources : hosts;
+}
+
 }  // namespace
 
 void Closer::step() {
@@ -131,13 +146,14 @@ Task<> Closer::close() {
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
-  const bool is_sure = cluster_.ledger.hosts.unreadable().empty() &&
-                       why_a_domain_is_left(cluster_, record).empty() &&
-                       std::ranges::all_of(cluster_.records.sources_of(record), [&](auto& host) {
-                         return cluster_.ledger.unreadable_record_about(host).empty() &&
-                                (cluster_.inventory.knows(host) ||
-                                 (evidence.off.contains(host) && cluster_.fencing.stays_off(host)));
-                       });
+  const bool is_sure =
+      cluster_.ledger.hosts.unreadable().empty() &&
+      why_a_domain_is_left(cluster_, record).empty() &&
+      std::ranges::all_of(hosts_to_be_sure_of(cluster_.records, record), [&](auto& host) {
+        return cluster_.ledger.unreadable_record_about(host).empty() &&
+               (cluster_.inventory.knows(host) ||
+                (evidence.off.contains(host) && cluster_.fencing.stays_off(host)));
+      });
   record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
                     : empty && is_sure ? proto::DrainRecord::DRAINED
                                        : proto::DrainRecord::INCOMPLETE);

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs scenarios/wide.toml or scenarios/wide-holder.toml, and prints what docs/scaling.md quotes."""
+"""Runs scenarios/wide.toml or scenarios/wide-holder.toml, and prints what journal/large-emulated-runs.md quotes."""
 
 import argparse
 import itertools

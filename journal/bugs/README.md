@@ -81,6 +81,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A backup's order to start a domain is followed again](backup-starts-a-domain-again.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
 - [A deleted domain is listed and started again when its host returns](deleted-domain-is-listed-again.md)
+- [A domain is returned to its source, although a third host has it](returned-domain-is-defined-twice.md)
 - [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
 - [A domain that is migrated on just after it has arrived runs twice](arrived-domain-that-is-migrated-on-runs-twice.md)
@@ -263,7 +264,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
-- **Partly fixed:** [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
@@ -276,6 +276,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
 - [A frame that has gone can hide a sound one from the check against overwriting](stale-extent-hides-a-sound-frame.md)
 - [A host asks which files another host has](host-probes-anothers-files.md)
+- [A host can fill its neighbours' vaults](host-fills-its-neighbours-vaults.md)
 - [A host can slow the store by reads](host-slows-the-store-by-reads.md)
 - [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
@@ -422,6 +423,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
+- [An abort while QEMU stops the guest leaves it paused for good](abort-as-qemu-stops-leaves-the-guest-paused.md)
 - [An arriving domain holds up other moves, under libvirt 11](arriving-domain-holds-up-other-moves.md)
 - [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
 - [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
@@ -479,6 +481,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
+- [A host that was confirmed off boots unheard, and its rack is called safe](host-boots-unheard.md)
 - [A later answer omits a domain that was defined since the drain](later-answer-omits-a-new-definition.md)
 - [A member of the store counts as down while the lead passes to another](member-counts-as-down-as-the-lead-passes.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
@@ -501,6 +504,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
+- [Lists trust an inventory that is old or incomplete](lists-trust-an-incomplete-inventory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
 - [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
@@ -540,13 +544,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The cap is passed (`cap`)
 
-- **Partly fixed:** [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
 - [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
 - [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
 - [A drain at a full rack's lowest cap uses a sixth of it](drain-at-the-lowest-cap-crawls.md)
 - [A long request to the ledger leaves faster than its grant allows](long-request-passes-its-grant.md)
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
+- [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
@@ -556,13 +560,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Pages cross twice (`resends`)
 
-- **Open:** [Off-rack replicas of two logs repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
 - [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
+- [Off-rack replicas of two logs repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md)
 - [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)
 - [Pausing a drain throws away pages that have crossed](pause-throws-away-pages-that-have-crossed.md)
 

@@ -16,7 +16,8 @@ struct DomainParts {
   MoveHooks hooks;
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
-  std::set<MoveId> disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
+  std::set<MoveId>
+      disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only

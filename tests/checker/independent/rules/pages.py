@@ -48,7 +48,7 @@ def objection(record, story, drain, batches):
         return None
     if told["resent"] != sum(told["resent_by_cause"].values()):
         return 20, f"{told['resent']} resends have the causes {told['resent_by_cause']}"
-    # A batch that came but was never kept may be counted either way (docs/lab.md).
+    # A batch that came but was never kept may be counted either way (lab/README.md).
     if told["resent"] < least or (told["resent"] > most and not record.sampled):
         return 20, f"{least} to {most} pages crossed again, and {told['resent']} were reported"
     if undisturbed(record, drain) and told.get("uncounted_racks"):

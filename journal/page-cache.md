@@ -41,6 +41,8 @@ since its disk has then idled, and each arriving guest takes memory away.
 
 Only the plan tells those cases apart. So an order now says how much is planned for its destination, and the cache spills as soon
 as its forecast for the drain's end passes 90% (7292ca6e). A wrong hint costs only time.
+In one run of half of `domains`, the host whose 2.6 GB fitted wrote nothing, and the other wrote 2.8 of its 5.1 GB. The gain in time was
+not measured.
 
 ## When a holder dies
 
@@ -72,7 +74,8 @@ These are from a busy machine, in CPU seconds.
 
 The first row's builds differ in other commits too. Two changes were not measured alone: fetched pages go plain unless the link is
 short, and one record takes 100 ms of pulls. Before the latter, a destination's loop took 4.1 µs for each page, of which the
-hash tables were 0.8. That allows 1.0 GB/s, and 80 Gbps needs 1.15.
+hash tables were 0.8. That allows 1.0 GB/s, and 80 Gbps needs 1.15. One run afterwards, on a far busier machine, gave 5.3 µs, so no
+gain has been shown.
 
 ## What failed
 

@@ -1,9 +1,6 @@
 """A group may have its domains shut down if they cannot move. Nothing else is ever shut down."""
 
-import json
-
 import libvirt_qemu
-import pytest
 from domains import Fleet, disk, xml
 from harness import needs_root, wait_for
 from virt import Copy
@@ -53,15 +50,19 @@ def test_only_a_domain_whose_group_allows_it_is_asked_to_shut_down(lab):
     assert fleet.running()["web"] != HOST and not pressed(lab)
     other.destroy()
     wait_for(lambda: "other" not in fleet.running())
+    assert "asked to shut down" not in fleet.drain("r01", "--dry-run", status=3)
+    fleet.drain("r01", status=3)  # a transient domain is spared, and so stays too
+    assert not pressed(lab)
+    transient.destroy()
+    wait_for(lambda: "transient" not in fleet.running())
     assert "asked to shut down: cache" in fleet.drain("r01", "--dry-run")
 
     drain = lab.start_drain("r01")
     wait_for(lambda: pressed(lab))
     assert fleet.copy(HOST, "cache").state == "running" and drain.poll() is None
     cache.destroy()  # it has no system that would heed its power button
-    assert drain.wait(120) == 3 and pressed(lab) == ["cache"]
-    assert "is transient" in json.dumps(lab.events("transient"))
-    assert "could not move: cache." in lab.gangway("drains", "report", status=3).stdout
+    assert drain.wait(120) == 0 and pressed(lab) == ["cache"]
+    assert "could not move: cache." in lab.gangway("drains", "report").stdout
     assert fleet.copies("cache") == {HOST: Copy("shut off", True, False)}
 
 
@@ -91,8 +92,6 @@ def test_a_guest_shuts_down_for_a_drain_unless_it_is_suspended(lab):
     assert fleet.copies("cache") == {HOST: Copy("shut off", True, False)}
 
 
-@pytest.mark.known_issue
-@pytest.mark.xfail(reason="the coordinator does not know which domains are transient")
 def test_the_dry_run_knows_that_a_transient_domain_is_spared(lab):
     fleet = Fleet(lab)
     start_obedient(lab, fleet).undefine()

@@ -111,6 +111,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
       parse_xml(with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), live_text));
 
   proto::LibvirtDomain& described = *found.definition.mutable_libvirt();
+  described.set_is_transient(!found.saved.persistent());
   const auto add_obstacle = [&](const std::string& reason) {
     if (described.obstacle().empty()) described.set_obstacle(reason);
   };

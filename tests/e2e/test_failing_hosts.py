@@ -40,4 +40,4 @@ def test_chosen_guests_have_moved_although_a_source_is_lost_afterwards(lab):
         lab.gangway("host", "confirm-off", "r01-h01")
     finally:
         script.unlink()
-    assert ask(lab, "drains", "watch")["result"] == "DRAINED"
+    assert ask(lab, "drains", "watch", ask(lab, "drains", "list")[-1]["id"])["result"] == "DRAINED"

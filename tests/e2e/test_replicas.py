@@ -3,7 +3,6 @@
 import json
 import tomllib
 
-import pytest
 from gangway_lab import tables
 from harness import execute, needs_root, scenario, vms, wait_for
 

@@ -159,7 +159,9 @@ def test_a_guest_that_receives_through_vhost_user_moves(lab, serve):
     core = min(os.sched_getaffinity(0))  # each switch polls
     for host in fleet.uris:
         inside = *network_of(libvirtd_of(lab, host)), lab.layout.host(host).enter
-        options = f"--no-huge --no-pci --no-shconf --log-level=4 -m 128 --lcores (0,1)@{core}".split()
+        options = (
+            f"--no-huge --no-pci --no-shconf --log-level=4 -m 128 --lcores (0,1)@{core}".split()
+        )
         ports = "--vdev=net_vhost0,iface=/run/port.sock", "--vdev=net_tap0,iface=switch"
         serve(*inside, "dpdk-testpmd", *options, *ports, "--", "--total-num-mbufs=4096")
         wait_for((lab.layout.host(host).libvirt_run / "port.sock").exists)

@@ -95,10 +95,7 @@ def each_page_crosses_once(record, story):
             (name, objection(record, story, drain, batches))
             for name, drain in story.drains.items()
             if drain.begin - record.skew <= first <= drain.end + record.skew
-            and (
-                drain.last["state"] != "FINISHED"
-                or hosts <= receivers(record, story, name)
-            )
+            and (drain.last["state"] != "FINISHED" or hosts <= receivers(record, story, name))
         ]
         fits[gang] = [name for name, found in candidates if not found]
         if not assign(gang, set()):

@@ -21,6 +21,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [cpu.md](cpu.md) | Winning back the CPU that reading from outside cost: tags, the cipher of TLS, the allocator |
 | [speed.md](speed.md) | From the baseline towards the floor |
 | [scale.md](scale.md) | A rack of 32 hosts, and the whole index |
+| [page-cache.md](page-cache.md) | How a domain's pages are kept |
+| [late-neighbours.md](late-neighbours.md) | Pages that wait for a late neighbour |
+| [codecs.md](codecs.md) | The codec follows what is short |
+| [cpu-for-each-byte.md](cpu-for-each-byte.md) | What each byte of a domain costs |
 
 ## The pause
 
@@ -32,6 +36,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
 | [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms, when every pause read all memory |
 | [guest-processes.md](guest-processes.md) | Starting an emulated guest, its content, and its first kind of memory |
+| [serial-steps.md](serial-steps.md) | The serial steps of a domain's move, and its pause |
 
 ## Planning and running a drain
 
@@ -52,6 +57,13 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [cpu-quota](cpu-quota.md) | Holding `--cpu` in each second |
 | [lowest-cap](lowest-cap.md) | The lowest cap |
 | [grant-leases](grant-leases.md) | Grants that expire |
+| [asking-hosts.md](asking-hosts.md) | Which hosts are asked whether they could run a domain |
+| [large-fleet.md](large-fleet.md) | Work that grew with the fleet |
+| [overload.md](overload.md) | Admission that follows overload |
+| [failing-hosts.md](failing-hosts.md) | A destination that fails moves |
+| [failover.md](failover.md) | What a failure at peak load costs a drain |
+| [headroom.md](headroom.md) | Headroom, vCPUs and separate racks |
+| [roll.md](roll.md) | Rolls, chosen moves and lost guests |
 
 ## The ledger, the store and the vault
 
@@ -92,6 +104,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [early-definition](early-definition.md) | Defining a domain while it arrives |
 | [stalled-storage](stalled-storage.md) | No stop while a disk's storage has stalled |
 | [libvirts-own-faults](libvirts-own-faults.md) | Five faults that `virsh migrate` has too |
+| [parked-autostart.md](parked-autostart.md) | Autostart in a move |
+| [device-state.md](device-state.md) | Device states that are large or unusual |
+| [harmless-xml.md](harmless-xml.md) | XML that passes by default |
+| [huge-pages.md](huge-pages.md) | Huge pages, vhost-user and Ceph |
 
 ## Tests, measurements and reviews
 
@@ -117,6 +133,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [review-of-changed-tests](review-of-changed-tests.md) | Did only the deleted feature's tests go? |
 | [check-of-the-move-file](check-of-the-move-file.md) | An independent check of the move file |
 | [nova-lab](nova-lab.md) | OpenStack in the lab |
+| [boot-hang.md](boot-hang.md) | A guest with two processors that never boots |
+| [check-of-the-maintenance-commands.md](check-of-the-maintenance-commands.md) | An independent check of the maintenance commands |
+| [figures-of-0.1.0.md](figures-of-0.1.0.md) | The figures of release 0.1.0 |
+| [large-emulated-runs.md](large-emulated-runs.md) | Large runs with emulated guests |
 
 ## The code and the documents
 
@@ -131,6 +151,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [second-reading.md](second-reading.md) | An independent reading of the source: names that misled, two paths followed, and one small change |
 | [libvirt-layers](libvirt-layers.md) | The layers of `src/libvirt/` |
 | [source-size](source-size.md) | Why `src/` is not 5,000 lines shorter |
+| [release-0.1.0.md](release-0.1.0.md) | Every change of release 0.1.0 |
 
 ## Decisions that were overturned
 
@@ -158,3 +179,5 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | Vaults from before encryption are still read | [vault-encryption](vault-encryption.md#old-vaults-and-the-log-of-arrivals) | That format is gone, since no release wrote it | [clean-up](clean-up.md) |
 | Emulated guests may run as a user of their own | [guest-processes](guest-processes.md) | They serve only the lab, and run as the daemon's user | [clean-up](clean-up.md) |
 | `vault/` uses `rack/` | [structure](structure.md#classes) | `vault/` is one host's storage, and `replication/` talks to the others | [clean-up](clean-up.md) |
+| A domain's pages go to a log on two disks | [claims](claims.md) | They stay in one host's memory, and spill only if they must | [page-cache](page-cache.md) |
+| Every host is asked about every leaving domain | [refusals](refusals.md) | Only a plan's destinations are | [asking-hosts](asking-hosts.md) |

@@ -18,8 +18,9 @@ bool may_have_lost_record(const DrainState& state, const std::string& rack) {
     return has_been_out(host) && !state.cluster.racks.live(host);
   };
   const auto& hosts = state.cluster.records.hosts_in(rack);
-  // An earlier coordinator's knowledge of who was unreachable has gone with it.
-  return state.record.coordinator_term() != state.cluster.term.number() ||
+  // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
+  // their page caches if a drain is not announced for a while.
+  return state.is_taken_up_late || state.record.coordinator_term() != state.cluster.term.number() ||
          std::ranges::any_of(hosts, is_still_out) ||
          std::ranges::count_if(hosts, has_been_out) >= state.record.gang().copies();
 }

@@ -135,6 +135,9 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [nova-lab](nova-lab.md) | OpenStack in the lab |
 | [boot-hang.md](boot-hang.md) | A guest with two processors that never boots |
 | [check-of-the-maintenance-commands.md](check-of-the-maintenance-commands.md) | An independent check of the maintenance commands |
+| [check-of-the-fast-drain.md](check-of-the-fast-drain.md) | An independent check of the fast drain |
+| [tuning-virsh.md](tuning-virsh.md) | The best settings for `virsh migrate` |
+| [figures-of-0.2.0.md](figures-of-0.2.0.md) | Timings on the way to 0.2.0 |
 | [figures-of-0.1.0.md](figures-of-0.1.0.md) | The figures of release 0.1.0 |
 | [large-emulated-runs.md](large-emulated-runs.md) | Large runs with emulated guests |
 

@@ -146,3 +146,11 @@ It did in 8 of 12 in which QEMU was stopped first and then killed, so that it co
 An independent review got the same crash in 5 of 10 runs with plain `virsh migrate`, and no Gangway. Gangway had done the right thing in the run that failed.
 The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. One of them waits for its drain only while libvirtd lives. Otherwise they demand the same of Gangway, and each passes when the crash is forced.
 `tests/maintenance` and `tests/libvirt/all-faults`, which CI does not run, can still meet that crash.
+
+## Still open: a libvirtd that shut down unasked
+
+`test_a_domain_that_came_back_from_a_handover_stays_defined_when_it_stops` failed once in a full run at `4307ef3a`. The destination's libvirtd had shut down cleanly, as after a SIGTERM,
+within 0.3 s of the drain's cancellation. Gangway sends libvirtd no such signal. The test then passed 34 times by itself.
+
+The suspect is another lab's libvirtd, which [signals the ids of QEMUs that have ended](libvirt-lab.md#tiny-domains): all labs of a run share 32,768 ids. That is not proven, and a fault of libvirt
+in a cancelled Prepare is not ruled out. A PID namespace around the whole run would tell them apart.

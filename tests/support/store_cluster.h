@@ -7,6 +7,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
+#include <thread>
 
 #include "base/bytes.h"
 #include "ca/authority.h"
@@ -72,6 +74,20 @@ class StoreCluster {
 
   void signal(int member, int number) {
     if (keepers_[member] != 0) ::kill(-keepers_[member], number);
+  }
+  // A process runs on after SIGSTOP, until the one thread that got the signal is given a core.
+  void freeze(int member) {
+    signal(member, SIGSTOP);
+    const Time deadline = now() + 10s;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+      const pid_t pid = std::atoi(entry.path().filename().c_str());
+      while (pid > 0 && getpgid(pid) == keepers_[member] && now() < deadline) {
+        std::string stat;
+        std::getline(std::ifstream(entry.path() / "stat"), stat);
+        if (stat.find(") T ") != std::string::npos || stat.find(") Z ") != std::string::npos) break;
+        std::this_thread::sleep_for(1ms);
+      }
+    }
   }
   void kill(int member) {
     prctl(PR_SET_CHILD_SUBREAPER, 1);  // so as to wait for its etcd too

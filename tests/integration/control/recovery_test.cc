@@ -146,7 +146,7 @@ TEST_F(RecoveryTest, RoomStaysReservedWhileAnUnansweredWriteMayYetTakeIt) {
     ClusterView& cluster = reconciler->cluster;
     const std::string name = "r1-h01-g01";
     WorkQueue queue(cluster, [](const std::string&) { return std::nullopt; });
-    store_.signal(0, SIGSTOP);
+    store_.freeze(0);
     queue.write(name,
                 ledger::recover(guest(name), *cluster.ledger.hosts.find("r2-h01"), random_id(),
                                 ledger::Start::kReboot, unix_ms()),

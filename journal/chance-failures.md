@@ -154,3 +154,8 @@ within 0.3 s of the drain's cancellation. Gangway sends libvirtd no such signal.
 
 The suspect is another lab's libvirtd, which [signals the ids of QEMUs that have ended](libvirt-lab.md#tiny-domains): all labs of a run share 32,768 ids. That is not proven, and a fault of libvirt
 in a cancelled Prepare is not ruled out. A PID namespace around the whole run would tell them apart.
+
+## Still open: pages that a frozen host did not keep
+
+`test_one_fault[pause holder at 25%]` failed its audit in one of four full runs, at `c3f416d4`: "31 pages reached r02-h01 and were never kept, though no fault struck it".
+That host was the paused one. All 12 guests moved, and the report had the 31 pages as lost in flight. Whether the daemon or the audit is wrong has not been traced.

@@ -21,6 +21,7 @@ constexpr Duration kMinJoinWait = 300ms;     // when there is no view to go by
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
+constexpr size_t kMaxPassBytes = kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return a.SerializeAsString() == b.SerializeAsString();
@@ -267,6 +268,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
       std::ranges::any_of(view_.hosts(), &proto::RackView::Host::without_shards))
     note_hosts_changed();
   admission_.set_orders(request);
+  stop_unlisted_passes(request);
   orders_changed_.notify();
   for (const proto::Reconcile& reconcile : request.reconcile()) {
     if (const auto host = hosts_.find(reconcile.host()); host != hosts_.end()) {
@@ -293,10 +295,24 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   }
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
   report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
+  report.mutable_staged()->Swap(&ended_passes_);
   report.set_idle_us(to_microseconds(idle_));
   uplink_->charge(Uplink::kIn, wire_size(request));
   uplink_->charge(Uplink::kOut, wire_size(report));
   return report;
+}
+
+void Leader::stop_unlisted_passes(const proto::SyncRack& request) {
+  for (const auto& [id, move] : admission_.running()) {
+    const auto source = hosts_.find(move.order.source());
+    if (!move.order.stage() || source == hosts_.end() ||
+        std::ranges::count(request.orders(), id, &proto::MoveOrder::id) > 0) {
+      continue;
+    }
+    proto::StopStaging stop;
+    stop.set_id(id);
+    source->second.connection->tell(stop);
+  }
 }
 
 Task<> Leader::admit_moves() {
@@ -330,10 +346,19 @@ Task<> Leader::admit_moves() {
 }
 
 Task<> Leader::run_move(proto::MoveOrder order) {
+  proto::MoveEnded ended;
+  ended.mutable_staged()->set_reason("its host is unreachable");
   if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
     const net::ConnectionPtr source = host->second.connection;
-    if (const auto error = co_await try_await(source->call<proto::MoveEnded>(order, kMoveTimeout)))
+    if (const auto error =
+            co_await try_await(source->call<proto::MoveEnded>(order, kMoveTimeout), ended)) {
       spdlog::warn("ordering a move of {}: {}", order.guest(), error->what());
+      ended.mutable_staged()->set_reason(error->what());
+    }
+  }
+  if (order.stage()) {
+    if (ended.ByteSizeLong() > kMaxPassBytes) ended.Clear();
+    (*ended_passes_.Add() = ended.staged()).set_id(order.id());
   }
   admission_.finished(order.id(), now());
   orders_changed_.notify();

@@ -38,6 +38,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> resign();
   void publish();
   proto::RackReport sync_rack(const proto::SyncRack& request, net::Connection& coordinator);
+  void stop_unlisted_passes(const proto::SyncRack& request);
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
   Hosts connections() const;
@@ -59,6 +60,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   int64_t coordinator_term_;  // the latest that it knows of
   Admission admission_;
   CondVar orders_changed_;
+  google::protobuf::RepeatedPtrField<proto::StagePass> ended_passes_;  // not yet reported
   Duration idle_{};
 };
 

@@ -15,14 +15,16 @@ Task<proto::SurveyReply> relay_survey(proto::Survey request, Hosts hosts,
   proto::SurveyHost question;
   *question.mutable_survey() = request;
   proto::SurveyReply all;
-  std::set<uint32_t> held;
+  std::set<uint32_t> held, staged;
   const auto take = [&](const std::string&, const proto::SurveyReply& part) {
     all.mutable_guests()->MergeFrom(part.guests());
     held.insert(part.held().begin(), part.held().end());
+    staged.insert(part.staged().begin(), part.staged().end());
   };
   // A plan can do without some.
   co_await try_await(ask_each<proto::SurveyReply>(hosts, question, kSurveyTimeout, take));
   all.mutable_held()->Add(held.begin(), held.end());
+  all.mutable_staged()->Add(staged.begin(), staged.end());
   co_await uplink->spend(Uplink::kOut, wire_size(all));
   co_return all;
 }

@@ -289,6 +289,13 @@ Task<proto::GangAccess> Client::check_gang(std::string gang) {
                                  "access " + gang);
 }
 
+Task<proto::StagingAccess> Client::check_staging(std::string gang, std::string guest) {
+  proto::CheckStaging request;
+  request.set_gang(std::move(gang));
+  request.set_guest(std::move(guest));
+  return call<proto::StagingAccess>(std::move(request), kSlowOtherwise);
+}
+
 Task<std::string> Client::vault_key(std::string gang) {
   proto::GetVaultKey request;
   request.set_gang(std::move(gang));

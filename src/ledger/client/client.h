@@ -42,6 +42,7 @@ class Client {
   Task<proto::HostRecord> check_in();  // this host's record, perhaps stale; empty if it has none
   Task<proto::HostAssignments> assignments();
   Task<proto::GangAccess> check_gang(std::string gang);
+  Task<proto::StagingAccess> check_staging(std::string gang, std::string guest);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait

@@ -6,8 +6,7 @@
 namespace gangway::ledger {
 namespace {
 
-void permit(const proto::GuestDefinition& definition, proto::GangAccess::Host& host) {
-  const std::string domain = dedup_domain_of(definition);
+void permit(const std::string& domain, proto::GangAccess::Host& host) {
   if (!has(host.dedup_domains(), domain)) host.add_dedup_domains(domain);
   host.set_is_destination(true);
 }
@@ -44,7 +43,7 @@ void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
   const bool is_copying = std::ranges::any_of(images_of(guest), [&](const proto::Image* image) {
     return image->off_rack().drain() == gang && has(image->wanted(), host.name());
   });
-  if (arriving || arrived || is_copying) permit(guest.definition(), host);
+  if (arriving || arrived || is_copying) permit(dedup_domain_of(guest.definition()), host);
 }
 
 bool is_winding_down(const proto::MoveRecord& move) {
@@ -54,7 +53,13 @@ bool is_winding_down(const proto::MoveRecord& move) {
 void permit_fetches(const proto::GuestDefinition& guest, const proto::MoveRecord& move,
                     const std::string& gang, proto::GangAccess::Host& host) {
   if (is_winding_down(move) && move.gang() == gang && move.destination() == host.name())
-    permit(guest, host);
+    permit(dedup_domain_of(guest), host);
+}
+
+void permit_fetches(const proto::Staging& staging, proto::GangAccess::Host& host) {
+  for (const proto::StagedGuest& guest : staging.guests()) {
+    if (guest.destination() == host.name()) permit(guest.dedup_domain(), host);
+  }
 }
 
 }  // namespace gangway::ledger

@@ -29,4 +29,7 @@ bool is_winding_down(const proto::MoveRecord& move);
 void permit_fetches(const proto::GuestDefinition& guest, const proto::MoveRecord& move,
                     const std::string& gang, proto::GangAccess::Host& host);
 
+// Lets `host` fetch pages of the tenants whose guests are staged on it.
+void permit_fetches(const proto::Staging& staging, proto::GangAccess::Host& host);
+
 }  // namespace gangway::ledger

@@ -155,7 +155,17 @@ within 0.3 s of the drain's cancellation. Gangway sends libvirtd no such signal.
 The suspect is another lab's libvirtd, which [signals the ids of QEMUs that have ended](libvirt-lab.md#tiny-domains): all labs of a run share 32,768 ids. That is not proven, and a fault of libvirt
 in a cancelled Prepare is not ruled out. A PID namespace around the whole run would tell them apart.
 
-## Still open: pages that a frozen host did not keep
+## Pages that a frozen host did not keep
 
 `test_one_fault[pause holder at 25%]` failed its audit in one of four full runs, at `c3f416d4`: "31 pages reached r02-h01 and were never kept, though no fault struck it".
-That host was the paused one. All 12 guests moved, and the report had the 31 pages as lost in flight. Whether the daemon or the audit is wrong has not been traced.
+That host was the paused one. All 12 guests moved, and the report had the 31 pages as lost in flight.
+
+The audit was wrong. By the run's own logs, the host read that batch 8 ms after it was thawed, and the drain returned 26 ms later. The batch had lain in its socket for 6 s, and its source
+had given up after 2 s. A batch counts as kept once a mirror has it, and a mirror rightly takes nothing from a host that has not rejoined its rack. The audit excused a batch from before the thaw,
+and a thaw after the drain's end, but not a thaw just before that end. This test's drain lasts 10.1 s, and its fault ends at 10.1 s.
+
+Reading found two more forms. A partition and a one-way link hold bytes back in the same way. And a host that rejoins between the count of resends and the drain's end does keep its batch, which the count
+has then missed, as the report says that it may have.
+
+The audit now takes a batch as held back if such a fault had struck its own host, the drain ended within 10 s of that fault, and no guest was paused for that host afterwards.
+Its duplicates must still be reported, as resent or as lost in flight. A test in `tests/lab/test_audit.py` replays these six cases, and shows that each condition is needed. The failed run's record now passes.

@@ -203,6 +203,30 @@ def test_a_short_count_needs_all_three_witnesses_out_an_unsynced_batch_and_an_ad
     assert check_pages([unsynced, synced], *three[1:], uncounted=["r02"], lost=1) == ""
 
 
+@pytest.mark.parametrize("do", ["pause", "partition", "one-way"])
+@pytest.mark.parametrize("kept, complaint", [(False, "never kept"), (True, "unexplained")])
+def test_a_host_that_wakes_as_the_drain_ends_reads_what_its_socket_held(
+    tmp_path, do, kept, complaint
+):
+    late = batch(tmp_path, FIRST, [b"a"], kept=kept, seconds=9)
+    batches = [batch(tmp_path, SECOND, [b"a"], seconds=5), late]
+
+    def complaints(do=do, host=FIRST, ended=9.03, lost=1, lines=MOVED):
+        fault = [struck(do, host, 3), event("undone", 8.99, do=do, hosts=[host])]
+        events = [event("command", 1), *fault, event("returned", ended, status=0)]
+        drain = {"uncounted_racks": ["r02"], "pages": {"lost_in_flight": lost}}
+        record = Record(DEMO, events, {GUEST: lines}, drains=[{"drain": drain}])
+        return " ".join(pages.check(record, batches, pages.tally(record, batches)))
+
+    assert complaints() == ""
+    assert "only 0 are reported" in complaints(lost=0)
+    assert complaint in complaints(host=SECOND)
+    assert complaint in complaints(do="kill")
+    assert complaint in complaints(ended=20)
+    took_part_again = [START, line("pause", SOURCE, 10, 50), line("resume", FIRST, 11, 50)]
+    assert complaint in complaints(ended=12, lines=took_part_again)
+
+
 def test_a_restore_may_cross_the_core_only_if_its_rack_had_no_room():
     def allowed(host, *lost, before=MOVED):
         faults = [struck("power-loss", name, 3) for name in lost]

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 import numpy
 
-from ..arrivals import ZERO_PAGE
+from ..arrivals import ZERO_PAGE, Batch
 from ..units import PAGE, SECOND_NS, format_bytes
+from .record import Record
 
 _ZERO_PAGE = numpy.frombuffer(ZERO_PAGE, numpy.uint64)[0]
 
@@ -23,6 +24,7 @@ _FOR_EACH_BUSY_RACK_SECOND = 40_000  # grants
 _FOR_EACH_HOST_SECOND = 200
 _CAP_SECONDS_FOR_EACH_FAULT = 0.5  # what was on its way to a host that failed, and retransmissions
 _RETURN_NS = 10 * SECOND_NS  # until a host that was struck is surely believed in again
+_HOLD_BYTES_BACK = ("pause", "partition", "one-way")  # in sockets, until the fault is undone
 
 
 @dataclass
@@ -44,7 +46,7 @@ def tally(record, batches):
         groups[batch.gang, scope, batch.tenant].append(batch)
         result.crossed += batch.pages
         result.in_doubt += 0 if batch.kept else batch.pages
-    uncounted = _uncounted_racks(record)
+    uncounted, admitted = _uncounted_racks(record), _admitted_racks(record)
     for group in groups.values():
         names = _sorted_names(group)
         kept = [batch for batch in group if batch.kept]
@@ -52,8 +54,11 @@ def tally(record, batches):
         result.resent_at_most += _repeats(names)
         resent = _repeats(names if len(kept) == len(group) else _sorted_names(kept))
         result.resent += resent
-        if record.scenario.rack_of(group[0].host) in uncounted:
-            result.excused += resent - _repeats(_sorted_names(b for b in kept if b.synced))
+        rack = record.scenario.rack_of(group[0].host)
+        if rack in admitted:
+            known = (b for b in kept if b.synced or rack not in uncounted)
+            known = (b for b in known if not _was_held_back(record, b))
+            result.excused += resent - _repeats(_sorted_names(known))
     if _sources_stayed(record):
         result.excused = min(result.excused, record.claimed("pages", "lost_in_flight"))
     return result
@@ -76,13 +81,37 @@ def _sources_stayed(record):
     return not any(struck.intersection(scenario.racks[rack].hosts) for rack in racks)
 
 
+def _was_held_back(record: Record, batch: Batch) -> bool:
+    """Whether a fault kept the batch from its host until that was too late to rejoin the drain.
+
+    A batch has the time at which it is read, and so a later one than the end of such a fault."""
+    ended = record.last("returned").get("ns", math.inf)
+    return any(
+        fault["do"] in _HOLD_BYTES_BACK
+        and batch.host in fault["hosts"]
+        and fault["until"] <= batch.ns + SECOND_NS  # the lab notes an undoing afterwards
+        and ended <= fault["until"] + _RETURN_NS
+        for fault in record.faults()
+    ) and not any(
+        line["host"] == batch.host and line["event"] == "resume"
+        for lines in record.logs.values()
+        for last, line in zip(lines, lines[1:])
+        if last["monotonic_ns"] > batch.ns
+    )
+
+
+def _admitted_racks(record: Record) -> set[str]:
+    """Those whose count a report says may be short."""
+    reports = (report.get("drain", {}) for report in record.drains)
+    return {rack for report in reports for rack in report.get("uncounted_racks", [])}
+
+
 def _uncounted_racks(record):
     """Those whose count a report says may be short, if two of their hosts were really struck."""
     struck = _struck_before_the_count(record)
     return {
         rack
-        for report in record.drains
-        for rack in report.get("drain", {}).get("uncounted_racks", [])
+        for rack in _admitted_racks(record)
         if len(struck.intersection(record.scenario.racks[rack].hosts)) >= 2
     }
 
@@ -175,7 +204,9 @@ def _check_kept(record, batches):
     # A daemon that was frozen until after the drain logs what its sockets held only when it wakes.
     ended = record.last("returned").get("ns", math.inf)
     for batch in batches:
-        if not batch.kept and not any(
+        if batch.kept or _was_held_back(record, batch):
+            continue
+        if not any(
             batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= min(batch.ns, ended)
             for fault in faults
         ):

@@ -2,6 +2,8 @@
 set(manuals ${CMAKE_CURRENT_BINARY_DIR}/share)
 install(CODE "execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/make-manuals
               ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${manuals} COMMAND_ERROR_IS_FATAL ANY)")
+install(CODE "execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/make-documents
+              ${manuals}/doc/gangway COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY ${manuals}/ DESTINATION share)
 install(TARGETS gangway gangwayd)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
@@ -9,7 +11,6 @@ install(FILES gangway.sysusers DESTINATION lib/sysusers.d RENAME gangway.conf)
 install(DIRECTORY examples/ DESTINATION share/gangway)
 install(FILES alerts.yml DESTINATION share/gangway)
 install(DIRECTORY DESTINATION /etc/gangway)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/gangway)
 install(FILES debian/copyright DESTINATION share/doc/gangway)
 
 set(CPACK_GENERATOR DEB)

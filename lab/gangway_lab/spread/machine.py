@@ -24,11 +24,11 @@ from .. import (
 from ..errors import BadInput, LabError
 from ..events import Events
 from ..host import Host, deal_cores
-from ..layout import Layout, program, write_json
+from ..layout import program, write_json
 from ..libvirt_host import LibvirtHost
 from ..scenario import CONTROL_HOSTS
 from . import clock, counters
-from .plan import Plan
+from .plan import BootLayout, Plan
 
 SAMPLE_PERIOD_NS = 49_750_000  # twenty are under a second, with room for the error of the clocks
 QUIET_BYTES = 2000  # between samples that are not worth keeping
@@ -36,7 +36,7 @@ _RESTART_AFTER = 3  # seconds, for a daemon that has ended
 
 
 def boots(logs):
-    return [Layout(folder) for folder in sorted(logs.glob("boot-*"))]
+    return [BootLayout(folder) for folder in sorted(logs.glob("boot-*"))]
 
 
 def live_reaper(layout):
@@ -49,7 +49,7 @@ def usage_file(layout):
     return layout.root / "usage.json"
 
 
-def host(arguments):
+def host(arguments, with_daemon=True):
     plan = Plan(arguments.dir)
     if not 0 <= arguments.index < len(plan.addresses):
         raise BadInput(f"--index {arguments.index}: there are {len(plan.addresses)} machines")
@@ -60,11 +60,11 @@ def host(arguments):
         reaper.remove_all_but_logs(layout)
     layout = plan.layout(arguments.logs / f"boot-{len(earlier) + 1:03}")
     name = list(plan.addresses)[arguments.index]
-    work = lambda: _boot(plan, layout, name, arguments.data.absolute())
+    work = lambda: _boot(plan, layout, name, arguments.data.absolute(), with_daemon)
     return reaper.wait(reaper.start(layout, work, outlive=False, keep_logs=lambda _: True))
 
 
-def _boot(plan, layout, name, data_dir):
+def _boot(plan, layout, name, data_dir, with_daemon):
     events = Events(layout.events)
     cores = deal_cores(plan.scenario).get(name)
     own = Host(name, plan.scenario.rack_of(name), layout.host(name), cores=cores)
@@ -77,8 +77,9 @@ def _boot(plan, layout, name, data_dir):
         _count_bytes(plan, layout, name, lambda: time.monotonic_ns() + offset[0])
     _configure(plan, layout, own, data_dir)
     if own.rack and plan.scenario.racks[own.rack].libvirt:
-        _start_libvirt(plan.scenario, layout, own, cores)
-    own.start()
+        _start_libvirt(plan.scenario, layout, own, cores, data_dir / "system")
+    if with_daemon:
+        own.start()
     meter, restart_at = _MachineMeter(), 0
     for tick in range(1 << 62):
         time.sleep(0.2)
@@ -118,22 +119,33 @@ def _configure(plan, layout, own, data_dir):
         own.files.run_dir.mkdir()
         configs.write_specs(layout, plan.scenario, plan.witness)
         config["guests"]["emulated_program"] = _write_launcher(layout)
+        config["guests"].get("allow", []).append(str(layout.consoles()))
     configs.write_host(own.files, config)
 
 
-def _start_libvirt(scenario, layout, own, cores):
-    """A domain's XML names its console, so the logs must have one path on all machines."""
+def _start_libvirt(scenario, layout, own, cores, system):
+    """A domain's XML names its console, so the logs must have one path on all machines.
+
+    /etc/libvirt and /var/lib are in `system`, which outlasts the boot. Only the first defines domains.
+    """
+    is_first = not system.exists()
+    own.files.libvirt.mkdir()
+    for folder in ("etc", "lib"):
+        (system / folder).mkdir(parents=True, exist_ok=True)
+        (own.files.libvirt / folder).symlink_to(system / folder)
+    layout.consoles().mkdir(exist_ok=True)
+    for guest in scenario.domains():
+        domains.make_files(layout, guest)
     layout.shortcut().unlink(missing_ok=True)
     layout.shortcut().symlink_to(layout.memory)
     own.on_start = functools.partial(cgroups.put_in_slice, layout, "system")
     own.libvirt = LibvirtHost(layout, own.name, scenario.libvirt, network.Here(), cores)
     own.libvirt.start()
     own.libvirt.wait_until_ready()
-    for guest in scenario.domains():
-        domains.make_files(layout, guest)
-    ours = [guest for guest in scenario.domains() if guest.host == own.name]
+    ours = [guest for guest in scenario.domains() if is_first and guest.host == own.name]
     for guest in ours:
         domains.start(layout, scenario, guest, own.libvirt)
+    linux.tool("sync", "--file-system", system)
     qemu_guests.wait_until_working(layout, ours)
 
 

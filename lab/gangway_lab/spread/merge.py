@@ -99,6 +99,7 @@ def _power(record, plan, boots):
             losses.append(("wipe", command, starts[0]))
         for do, began, ended in losses:
             events.append({"event": "power-off", "ns": began, "since_ns": began, "hosts": [host]})
+            events += [{"event": "power-on", "ns": ended, "hosts": [host]}] if ended else []
             events += _fault(do, [host], began, ended)
     return events
 

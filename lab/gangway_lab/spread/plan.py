@@ -35,6 +35,16 @@ def _resolve(name):
         raise BadInput(f"{name} is unknown here; certificates need its IP address") from None
 
 
+class BootLayout(Layout):
+    """One boot's logs. A domain's XML names its console, so all boots share the consoles."""
+
+    def consoles(self):
+        return self.root.parent / "consoles"
+
+    def guest_console(self, name):
+        return self.consoles() / name
+
+
 class Plan:
     def __init__(self, directory):
         self._shared = Layout(directory)
@@ -48,6 +58,6 @@ class Plan:
     def layout(self, directory):
         """Of a new folder of logs."""
         directory.mkdir(parents=True, exist_ok=True)
-        layout = Layout(directory)
+        layout = BootLayout(directory)
         layout.certificates = self._shared.certificates
         return layout

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <thread>
 
@@ -72,23 +73,15 @@ class StoreCluster {
     _exit(127);
   }
 
-  void signal(int member, int number) {
-    if (keepers_[member] != 0) ::kill(-keepers_[member], number);
-  }
-  // A process runs on after SIGSTOP, until the one thread that got the signal is given a core.
+  // Returns once no thread of that member runs. After SIGSTOP they all run on until one of them has
+  // taken the signal, and each then finishes a write that it has begun.
   void freeze(int member) {
     signal(member, SIGSTOP);
-    const Time deadline = now() + 10s;
-    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-      const pid_t pid = std::atoi(entry.path().filename().c_str());
-      while (pid > 0 && getpgid(pid) == keepers_[member] && now() < deadline) {
-        std::string stat;
-        std::getline(std::ifstream(entry.path() / "stat"), stat);
-        if (stat.find(") T ") != std::string::npos || stat.find(") Z ") != std::string::npos) break;
-        std::this_thread::sleep_for(1ms);
-      }
+    for (const Time deadline = now() + 60s; is_running(member); std::this_thread::sleep_for(1ms)) {
+      if (now() > deadline) throw Error(Error::kFailed, "{} does not stop", name(member));
     }
   }
+  void thaw(int member) { signal(member, SIGCONT); }
   void kill(int member) {
     prctl(PR_SET_CHILD_SUBREAPER, 1);  // so as to wait for its etcd too
     signal(member, SIGKILL);
@@ -113,9 +106,9 @@ class StoreCluster {
     client_ = &connect(member);
   }
   void back_up(int member) {
-    signal(member, SIGSTOP);
+    freeze(member);
     std::filesystem::copy(disk(member), backup(member), std::filesystem::copy_options::recursive);
-    signal(member, SIGCONT);
+    thaw(member);
   }
   void unplug_disk(int member) { std::filesystem::rename(disk(member), backup(member)); }
   void put_back_old_disk(int member) {
@@ -149,6 +142,26 @@ class StoreCluster {
   static Path make_root() {
     std::string pattern = testing::TempDir() + "gangway-store-XXXXXX";
     return mkdtemp(pattern.data());
+  }
+  void signal(int member, int number) {
+    if (keepers_[member] != 0) ::kill(-keepers_[member], number);
+  }
+  bool is_running(int member) const {
+    using Entries = std::filesystem::directory_iterator;
+    if (keepers_[member] == 0) return false;
+    for (const auto& process : Entries("/proc")) {
+      const pid_t pid = std::atoi(process.path().filename().c_str());
+      if (pid <= 0 || getpgid(pid) != keepers_[member]) continue;
+      std::error_code gone;
+      for (Entries thread(process.path() / "task", gone); thread != Entries();
+           thread.increment(gone)) {
+        std::string stat;
+        std::getline(std::ifstream(thread->path() / "stat"), stat);
+        const size_t name_end = stat.rfind(") ");
+        if (name_end != stat.npos && !std::strchr("TZX", stat[name_end + 2])) return true;
+      }
+    }
+    return false;
   }
   Path backup(int member) const { return root_ / (name(member) + ".old"); }
 

@@ -154,7 +154,7 @@ TEST_F(RecoveryTest, RoomStaysReservedWhileAnUnansweredWriteMayYetTakeIt) {
                 cluster.reserve("r2-h01", guest(name).definition(), ClusterView::Purpose::kStart));
     co_await sleep(etcd::Client::kTimeout + 500ms);
     EXPECT_TRUE(cluster.may_receive_guest("r2-h01") || cluster.term.over());
-    store_.signal(0, SIGCONT);
+    store_.thaw(0);
     co_await eventually([&] { return !cluster.may_receive_guest("r2-h01"); });
     EXPECT_TRUE(guest(name).owner() == "r2-h01" || cluster.term.over());
   });

@@ -208,14 +208,14 @@ TEST(Etcd, GoesOnWhileAnyOneMemberIsStopped) {
   run([&]() -> Task<> {
     for (int member = 0; member < 3; ++member) {
       co_await cluster.healthy(3);
-      cluster.signal(member, SIGSTOP);
+      cluster.freeze(member);
       // A member that wakes carries out what it was sent meanwhile, so no key is written twice.
       co_await cluster.put("key " + StoreCluster::name(member), StoreCluster::name(member));
       for (int each = 0; each <= member; ++each) {
         EXPECT_EQ(co_await cluster.get("key " + StoreCluster::name(each)),
                   StoreCluster::name(each));
       }
-      cluster.signal(member, SIGCONT);
+      cluster.thaw(member);
     }
   });
 }

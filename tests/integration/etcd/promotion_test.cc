@@ -56,13 +56,13 @@ class Promotion {
     };
     // A leader without its follower soon resigns, and then takes no request.
     while (!has_arrived()) {
-      cluster.signal(follower, SIGCONT);
+      cluster.thaw(follower);
       leader = co_await cluster.healthy(2);
       follower = 1 - leader;
       const std::string name = StoreCluster::name(leader);
       Gateway gateway(cluster.credentials(leader), name, cluster.members().at(name));
       co_await gateway.call("/v3/maintenance/status", "{}", now() + 60s);
-      cluster.signal(follower, SIGSTOP);
+      cluster.freeze(follower);
       co_await try_await(gateway.call(path, body, now() + 1s));
     }
     cut_power();

@@ -382,6 +382,22 @@ size_t Records::unreadable_moves_of(std::string_view gang) const {
   });
 }
 
+std::string Records::what_hides_a_move_of(std::string_view gang) const {
+  for (const auto& [name, entry] : ledger.guests.unreadable()) {
+    if (entry.replaced && entry.replaced->move().gang() == gang) return ledger.guests.key(name);
+  }
+  return "";
+}
+
+bool Records::has_opened_a_move(std::string_view gang) const {
+  const auto is_its = [&](const std::string& name) {
+    const proto::GuestRecord& guest = *ledger.guests.find(name);
+    return guest.move().gang() == gang || guest.uncommitted().move().gang() == gang;
+  };
+  return !moves_of(gang).empty() || std::ranges::any_of(moving_, is_its) ||
+         std::ranges::any_of(uncommitted_, is_its) || !what_hides_a_move_of(gang).empty();
+}
+
 const Names& Records::moves_of(std::string_view gang) const {
   return value_at(moves_of_, as_key(gang));
 }

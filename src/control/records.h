@@ -113,6 +113,9 @@ class Records {
   // When this host last saw the guest change its state or its instance; long ago if it has not.
   Time started_at(const std::string& guest) const;
   uint32_t moving_in(std::string_view group) const;
+  // The key of an unreadable record that last showed an open move of that gang, or an empty text.
+  std::string what_hides_a_move_of(std::string_view gang) const;
+  bool has_opened_a_move(std::string_view gang) const;  // ever
   const Names& moves_of(std::string_view gang) const;       // tombstones are under ""
   size_t unreadable_moves_of(std::string_view gang) const;  // those that may be its, too
 

@@ -127,6 +127,7 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
 }
 
 Task<> Closer::close() {
+  const size_t counted_moves = cluster_.records.moves_of(state_.id()).size();
   const api::Drain resends = co_await count_resends(state_);
   const SafetyEvidence evidence = co_await wait_for_hosts();
   std::string on_hosts = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
@@ -135,7 +136,7 @@ Task<> Closer::close() {
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
   if (current == nullptr || current->state() != state_.record.state() ||
-      !blocked_on(state_).empty())
+      !blocked_on(state_).empty() || cluster_.records.moves_of(state_.id()).size() > counted_moves)
     co_return;
   GANGWAY_CHECK(!state_.has_moves());
   proto::DrainRecord record = *current;

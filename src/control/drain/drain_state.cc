@@ -79,6 +79,8 @@ void DrainState::note_guest(const std::string& name) {
     entry.is_latecomer = guest->definition().has_libvirt() && knew_guests_;
     ++sources[cluster.records.rack_of(guest->owner())].guests;
   }
+  if (const std::string& rack = cluster.records.rack_of(guest->owner()); !rack.empty())
+    use_rack(rack);
   if (entry.source != guest->owner()) set_stage(entry, Stage::kGone);
   entry.name = name;
   entry.source = guest->owner();

@@ -58,8 +58,8 @@ class DrainState {
   const StartTask start_task;
   const Time began = now();
   proto::DrainRecord record;
-  // Moves ended before this state was made, as when the record has been unreadable for a while.
-  const bool is_taken_up_late = !cluster.records.moves_of(record.gang().id()).empty();
+  // Moves began before this state was made, as when the record has been unreadable for a while.
+  const bool is_taken_up_late = cluster.records.has_opened_a_move(record.gang().id());
   PlanState plan = PlanState::kStale;
   SoleTask closing;
   std::map<std::string, LeavingGuest> guests;  // never removed

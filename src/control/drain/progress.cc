@@ -75,7 +75,8 @@ std::vector<const proto::GuestRecord*> uncommitted(const DrainState& state) {
   std::vector<const proto::GuestRecord*> guests;
   for (const std::string& name : state.cluster.records.uncommitted()) {
     const proto::GuestRecord* guest = state.cluster.ledger.guests.find(name);
-    if (state.cluster.records.evicts(state.record, name, guest->uncommitted().move().source()) ||
+    if (guest->uncommitted().move().gang() == state.id() ||
+        state.cluster.records.evicts(state.record, name, guest->uncommitted().move().source()) ||
         state.cluster.records.evicts(state.record, name, guest->owner())) {
       guests.push_back(guest);
     }
@@ -189,9 +190,16 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
 }
 
 std::string blocked_on(const DrainState& state) {
+  constexpr std::string_view kMove = "the move of {} from {} to {}";
   if (!state.moving.empty()) {
     const LeavingGuest& entry = *std::ranges::min(state.moving, {}, &LeavingGuest::name);
-    return fmt::format("the move of {} from {} to {}", entry.name, entry.source, entry.destination);
+    return fmt::format(kMove, entry.name, entry.source, entry.destination);
+  }
+  // A source whose record is unreadable is in no rack, so the drain does not list its guests.
+  for (const std::string& name : state.cluster.records.moving()) {
+    const proto::GuestRecord& guest = *state.cluster.ledger.guests.find(name);
+    if (guest.move().gang() == state.id())
+      return fmt::format(kMove, name, guest.owner(), guest.move().destination());
   }
   if (state.withdrawing > 0) return "the store, to withdraw an order";
   bool refusing = false;
@@ -203,6 +211,8 @@ std::string blocked_on(const DrainState& state) {
   }
   if (state.record.state() == proto::DrainRecord::CANCELLING || has_stalled(state)) return "";
   if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
+  if (const std::string key = state.cluster.records.what_hides_a_move_of(state.id()); !key.empty())
+    return fmt::format("the store's record {}, which is unreadable", key);
   for (const auto& host : state.cluster.records.sources_of(state.record)) {
     if (!state.cluster.inventory.knows(host) && !state.cluster.racks.unreachable(host))
       return host + " to list its domains";

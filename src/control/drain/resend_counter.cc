@@ -38,6 +38,7 @@ bool may_have_resent(const DrainState& state) {
            may_have_lost_record(state, rack);
   };
   return state.cluster.records.unreadable_moves_of(state.id()) > 0 ||
+         !state.cluster.records.what_hides_a_move_of(state.id()).empty() ||
          std::ranges::any_of(state.entered, saw_failure) ||
          std::ranges::any_of(state.cluster.records.moves_of(state.id()), troubled);
 }
@@ -79,6 +80,7 @@ bool is_exact(const DrainState& state, const std::string& rack, const proto::Res
     return confirmed_moves.contains(move->id()) && move->has_stats() &&
            move->stats().pages().lost_in_flight() == 0;
   };
+  if (!state.cluster.records.what_hides_a_move_of(state.id()).empty()) return false;
   return !may_have_lost_record(state, rack) ||
          (state.cluster.records.unreadable_moves_of(state.id()) == 0 &&
           std::ranges::all_of(moves_into(state, rack), is_known));

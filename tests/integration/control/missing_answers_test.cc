@@ -241,6 +241,37 @@ TEST_F(MissingAnswersTest, ADrainTakesInTheGuestsOfAHostWhoseRecordIsRepaired) {
   });
 }
 
+TEST_F(MissingAnswersTest, ADrainWaitsForAnOpenMoveThatAnUnreadableRecordHides) {
+  test([&]() -> Task<> {
+    co_await drain("r1-h01", "r2");
+    co_await drain("r1-h02", "r2");
+    racks_->hold_moves = true;
+    const api::Drain started = co_await start(request("r1", "r3"));
+    const Records& records = coordinator().reconciler()->cluster.records;
+    co_await eventually([&] { return records.moving().size() == 4; });
+    const auto awaited = [&] {
+      return coordinator().reconciler()->progress(started.id(), {}).waiting_for();
+    };
+
+    std::map<std::string, std::string> sound;
+    sound[ledger().hosts.key("r1-h03")] = ledger().hosts.find("r1-h03")->SerializeAsString();
+    co_await damage(ledger().hosts.key("r1-h03"));
+    co_await depose();
+    EXPECT_THAT(awaited(), HasSubstr("the move of r1-h03-g01"));
+
+    const Names moving = records.moving();
+    for (const std::string& name : moving) {
+      sound[ledger().guests.key(name)] = guest(name).SerializeAsString();
+      co_await damage(ledger().guests.key(name));
+    }
+    EXPECT_THAT(awaited(), HasSubstr("guests/r1-h03-g01, which is unreadable"));
+
+    for (const auto& [key, value] : sound) co_await put(key, value);
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(started)).moves().committed(), 4);
+  });
+}
+
 TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToBeOff) {
   test([&]() -> Task<> {
     co_await racks_->add_libvirt("r3-h01");

@@ -115,7 +115,7 @@ class Records {
   uint32_t moving_in(std::string_view group) const;
   // The key of an unreadable record that last showed an open move of that gang, or an empty text.
   std::string what_hides_a_move_of(std::string_view gang) const;
-  bool has_opened_a_move(std::string_view gang) const;  // ever
+  bool has_opened_a_move(std::string_view gang) const;      // ever
   const Names& moves_of(std::string_view gang) const;       // tombstones are under ""
   size_t unreadable_moves_of(std::string_view gang) const;  // those that may be its, too
 

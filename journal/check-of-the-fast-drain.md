@@ -60,7 +60,7 @@ With the default `daemon_memory` or 1 GiB, the slow runs brought 5.1 million pag
 
 | finding | outcome |
 |---|---|
-| **With a low `daemon_memory`, pages cross again although nothing fails.** With slow disks the daemon passes its limit, and disconnects honest sources, mirrors and leaders. At 192 MiB, 63,136 pages crossed again, and the drain gave up although the disks had recovered. At 320 MiB, three drains ended with 30,405 resends | **Open**, and a [known issue](../docs/known-issues.md). Leaving the cache out of that limit made it rarer, but nothing bounds the pages in flight by it. `tests/defects/resends/low_daemon_memory_makes_pages_cross_again.py` is expected to fail. On e1f7d92d it showed the defect at 64, 96 and 128 MiB, and not at 192 MiB or the default, in one run each |
+| **With a low `daemon_memory`, pages cross again although nothing fails.** With slow disks the daemon passes its limit, and disconnects honest sources, mirrors and leaders. At 192 MiB, 63,136 pages crossed again, and the drain gave up although the disks had recovered. At 320 MiB, three drains ended with 30,405 resends | [Fixed later](daemon-memory.md). Leaving the cache out of that limit only made it rarer. On e1f7d92d a test showed the defect at 64, 96 and 128 MiB, and not at 192 MiB or the default, in one run each |
 | `uncordon --return` brought all five guests home, yet exited with 3 and named nothing. A source had lost power after its guests had left | Fixed in 7ac7d1d3, with a test |
 | A drain exits with 0 although domains that it had committed are down, since their destination lost power while it was still open. That happened in three drains. K6 said that it names each domain that goes down "after its handover" | **The promise was narrowed, and the code is unchanged.** A committed domain is no longer Gangway's, so K6 now ends at the commit |
 

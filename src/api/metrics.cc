@@ -1,5 +1,6 @@
 #include "api/metrics.h"
 
+#include "base/memory_limit.h"
 #include "control/drain/report.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
@@ -47,7 +48,7 @@ void add_process(Metrics& metrics, net::Credentials& credentials) {
   metrics.add("process_cpu_seconds_total", "Processor time that the daemon has used.",
               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   metrics.add("gangway_private_memory_bytes", "The daemon's own memory, without its guests'.",
-              net::private_memory_bytes());
+              private_memory_bytes());
   metrics.add("process_open_fds", "The daemon's open descriptors.",
               std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
 }

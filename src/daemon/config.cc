@@ -208,6 +208,20 @@ uint64_t usual_daemon_memory(const Config& config) {
   return std::max<uint64_t>(kGiB, machine_memory() / 2);
 }
 
+uint64_t read_daemon_memory(const ConfigTable& root, const Config& config) {
+  if (!root.has("daemon_memory")) return usual_daemon_memory(config);
+  const uint64_t bytes = root.size("daemon_memory", 32 * kMiB);
+  const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
+  if (guest_host == nullptr) return bytes;
+  // The shortest queues, and the hashes and index entries of each page (journal/daemon-memory.md).
+  const uint64_t least_mib = 80 + (guest_host->memory_bytes / 32 + kMiB - 1) / kMiB;
+  if (bytes >= least_mib * kMiB) return bytes;
+  root.reject("daemon_memory",
+              fmt::format("must be at least {}MiB: a daemon needs 80 MiB, and 1/32 of `memory` for "
+                          "the hashes and the index of its guests' pages",
+                          least_mib));
+}
+
 // A host for guests takes its name and its rack from its certificate.
 void read_certificate(const ConfigTable& root, Config& config) {
   const net::Identity holder =
@@ -247,8 +261,7 @@ Config read_config(const Path& file) {
   if (root.has("failure_timeout")) {
     config.failure_timeout = root.duration("failure_timeout", 100ms, 10min);
   }
-  config.daemon_memory = root.has("daemon_memory") ? root.size("daemon_memory", 32 * kMiB)
-                                                   : usual_daemon_memory(config);
+  config.daemon_memory = read_daemon_memory(root, config);
   if (root.has("log")) config.log = read_log(root.table("log"));
   config.tls = net::read_tls_files(root.table("tls"));
   read_certificate(root, config);

@@ -5,6 +5,7 @@
 
 #include "agent/agent.h"
 #include "api/metrics.h"
+#include "base/memory_limit.h"
 #include "base/pool.h"
 #include "daemon/old_notes.h"
 #include "daemon/roles.h"
@@ -39,7 +40,11 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   favour_the_loop();
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
-  network.peers().limit_memory(config.daemon_memory);
+  const auto limit_memory = [&](uint64_t cache_bytes) {
+    limit_queues_by(config.daemon_memory + cache_bytes);
+    network.peers().limit_memory(config.daemon_memory + cache_bytes);
+  };
+  limit_memory(0);
   api::Routes routes;
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));
@@ -61,9 +66,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .hooks = host.hooks,
        .cpu_limiter = &cpu_limiter(),
        .cache_bytes = config.daemon_memory / 4,
-       .on_cache_borrowed = [&](uint64_t bytes) {
-         network.peers().limit_memory(config.daemon_memory + bytes);
-       }});
+       .on_cache_borrowed = limit_memory});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/memory_limit.h"
 #include "page/compression.h"
 
 namespace gangway::dedup {
@@ -17,6 +18,7 @@ constexpr Duration kMaxWaitForLogs = 1s;
 // Inside a rack, compressing a page costs more CPU than sending the bytes that it saves. So pages
 // go plain until replies wait this long for the link.
 constexpr Duration kMaxQueueDelay = 20ms;
+constexpr size_t kMaxUnsent = 64 * kMiB;  // to one neighbour
 
 }  // namespace
 
@@ -145,6 +147,26 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
   return reply;
 }
 
+// A neighbour may have more memory than this host, or a slow link, and so ask for more than this
+// host can hold. It always gets one reply at a time. The result holds the room.
+Task<std::shared_ptr<void>> DedupSession::wait_for_room(const net::Connection& connection,
+                                                        size_t bytes) {
+  Asker& asker = askers_[connection.peer().name];
+  const auto has_room = [&] {
+    const size_t unsent = connection.whole_backlog();
+    return unsent + asker.bytes_being_read == 0 ||
+           unsent + bytes_being_read_ < queue_limit(kMaxUnsent);
+  };
+  const Semaphore::Permit turn = co_await asker.turn.acquire();
+  while (!has_room()) co_await sleep(1ms);
+  asker.bytes_being_read += bytes;
+  bytes_being_read_ += bytes;
+  co_return std::shared_ptr<void>(nullptr, [this, &asker, bytes](void*) {
+    asker.bytes_being_read -= bytes;
+    bytes_being_read_ -= bytes;
+  });
+}
+
 Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request,
                                                            const net::Connection& connection) {
   const std::string& caller = connection.peer().name;
@@ -162,6 +184,8 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
 
   if (!request.without_waiting())
     co_await in_flight_.wait_until_past(InFlightPages::Stage::kPulling, fingerprints);
+  std::shared_ptr<void> room;
+  if (!request.urgent()) room = co_await wait_for_room(connection, wanted.size() * kPageSize);
   const Semaphore::Permit pass = co_await (request.urgent() ? serving_urgent_ : serving_).acquire();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto fingerprinter =

@@ -58,6 +58,13 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
       const net::Connection& connection);  // a permitted one
 
  private:
+  // The fetches of one neighbour.
+  struct Asker {
+    Semaphore turn;
+    size_t bytes_being_read = 0;
+  };
+
+  Task<std::shared_ptr<void>> wait_for_room(const net::Connection& connection, size_t bytes);
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);
 
   const proto::Gang gang_;
@@ -80,6 +87,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.
   Semaphore serving_{32};
   Semaphore serving_urgent_{32};
+  std::map<std::string, Asker> askers_;
+  size_t bytes_being_read_ = 0;  // for all of those
 };
 
 }  // namespace gangway::dedup

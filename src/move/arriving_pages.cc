@@ -1,13 +1,14 @@
 #include "move/arriving_pages.h"
 
 #include "base/lists.h"
+#include "base/memory_limit.h"
 #include "transfer/wire.h"
 
 namespace gangway::move {
 namespace {
 
 // Four moves fill 2 Gbps with so many for as long as libvirt takes. Each is copied twice more.
-constexpr size_t kMaxEarlyPages = 128 * kMiB / kPageSize;
+constexpr size_t kMaxEarlyBytes = 128 * kMiB;
 
 // For a move that has ended. Its source may have frozen, while other moves wait for the pages that
 // were claimed for it. But the pages of a move that was only cancelled are worth waiting for.
@@ -40,7 +41,8 @@ ArrivingPages::ArrivingPages(rack::Member& member, std::shared_ptr<dedup::DedupS
 
 // An offer that waits here has claimed nothing, so no other move waits for it.
 Task<proto::Accepted> ArrivingPages::accept(const proto::Offer& offer) {
-  co_await changed_.until([&] { return !offered_early_ || *offered_early_ < kMaxEarlyPages; });
+  co_await changed_.until(
+      [&] { return !offered_early_ || *offered_early_ * kPageSize < queue_limit(kMaxEarlyBytes); });
   if (offered_early_) {
     *offered_early_ +=
         transfer::read_runs(offer.pages(), sink_->table().size(), transfer::kMaxPagesInOffer)

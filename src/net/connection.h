@@ -80,7 +80,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   double idle_share_of_cap() const { return is_paced() ? writer_.pacer()->idle_share() : 1; }
   size_t backlog() const { return writer_.backlog(); }  // bytes waiting to be sent
   TcpInfo tcp_info() const;                             // while it is open
-  // These four include the lanes.
+  // These five include the lanes.
+  size_t whole_backlog() const;
   Duration queue_delay() const;     // for how long the oldest unsent message has waited
   uint64_t wire_bytes() const;      // sent, if it is paced
   bool has_unacknowledged() const;  // bytes that TCP is still trying to deliver, if it is paced
@@ -111,6 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<Buffer> exchange(const google::protobuf::MessageLite& request, Buffer payload,
                         google::protobuf::MessageLite& reply, Duration timeout);
   void send(Message message);
+  bool is_listening() const;
   void choose_retransmission();
   Task<> read_messages();
   Task<> answer(proto::Envelope request, Buffer payload);

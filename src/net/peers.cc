@@ -3,7 +3,7 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
-#include <fstream>
+#include "base/memory_limit.h"
 
 // jemalloc's. It is null in a program that uses another allocator.
 extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
@@ -62,9 +62,10 @@ std::vector<ConnectionPtr> Peers::open_connections() const {
 bool Peers::is_over_memory_limit() {
   if (private_memory_bytes() <= memory_limit_) return false;
   if (now() < next_trim_) return true;
-  next_trim_ = now() + 100ms;
   release_freed_memory();
-  return private_memory_bytes() > memory_limit_;
+  if (private_memory_bytes() <= memory_limit_) return false;
+  next_trim_ = now() + 100ms;
+  return true;
 }
 
 // Otherwise a flood that never ends would excuse the daemon for ever.
@@ -144,12 +145,6 @@ Task<> Peers::expel_revoked(Credentials& credentials) {
       }
     }
   }
-}
-
-uint64_t private_memory_bytes() {
-  uint64_t size = 0, resident = 0, shared = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
-  return (resident - shared) * kPageSize;
 }
 
 }  // namespace gangway::net

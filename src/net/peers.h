@@ -48,7 +48,4 @@ class Peers {
   std::optional<Time> short_since_;
 };
 
-// What this process holds by itself, without files and guests' memory that it maps.
-uint64_t private_memory_bytes();
-
 }  // namespace gangway::net

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_limit.h"
 #include "ledger/rules/proofs.h"
 #include "proto/vault.pb.h"
 
@@ -13,7 +14,6 @@ namespace {
 constexpr uint64_t kMaxUnmirrored = 32 * kMiB;
 // More than a pause of 100 ms can bring at 2.5 Gbps.
 constexpr uint64_t kUrgentReserve = 32 * kMiB;
-constexpr uint64_t kMaxInMemory = 2 * kMaxUnmirrored;
 constexpr uint64_t kMaxBytesInFlight = kMaxUnmirrored;
 // A new mirror's backlog shares the link with new frames, and must leave most of it to them.
 constexpr uint64_t kMaxBacklogInFlight = kMaxBytesInFlight / 4;
@@ -97,7 +97,8 @@ Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
   log_->put(extent, frame);
   has_only_records_ &= frame.kind() == Kind::kRecord;
   if (is_mirrored()) latest_.push_back(std::move(frame));
-  while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMaxInMemory) {
+  const uint64_t most = queue_limit(kMaxUnmirrored) + queue_limit(kUrgentReserve);
+  while (extent.end() - offset_of(extents_.size() - latest_.size()) > most) {
     latest_.pop_front();
   }
   appended_.notify();
@@ -105,10 +106,11 @@ Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
 }
 
 Task<> Writer::wait_for_capacity(Priority priority) {
-  const uint64_t reserve = priority == Priority::kUrgent ? kUrgentReserve : 0;
+  const uint64_t reserve = priority == Priority::kUrgent ? queue_limit(kUrgentReserve) : 0;
   co_await log_->wait_for_capacity(reserve);
   const uint64_t end = offset_of(extents_.size());
-  if (end > kMaxUnmirrored + reserve) co_await mirrors_reach(end - kMaxUnmirrored - reserve);
+  const uint64_t most = queue_limit(kMaxUnmirrored) + reserve;
+  if (end > most) co_await mirrors_reach(end - most);
 }
 
 Task<bool> Writer::give_way_to_recoveries() {
@@ -137,7 +139,8 @@ std::vector<std::string> Writer::whole_mirrors() const {
 
 bool Writer::has_capacity() const {
   return log_->has_capacity() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
-           return offset_of(extents_.size()) - offset_of(mirror.tail.received) <= kMaxUnmirrored;
+           return offset_of(extents_.size()) - offset_of(mirror.tail.received) <=
+                  queue_limit(kMaxUnmirrored);
          });
 }
 
@@ -325,7 +328,7 @@ Task<> Writer::stream(Mirror& mirror) {
 
 bool Writer::may_send(const Cursor& cursor, size_t end, uint64_t max_bytes_in_flight) const {
   return cursor.sent < end && cursor.sent - cursor.received < kMaxFramesInFlight &&
-         offset_of(cursor.sent) - offset_of(cursor.received) < max_bytes_in_flight;
+         offset_of(cursor.sent) - offset_of(cursor.received) < queue_limit(max_bytes_in_flight);
 }
 
 Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame) {

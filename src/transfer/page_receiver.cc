@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_limit.h"
 #include "transfer/buffer_sink.h"
 #include "transfer/offer_resolver.h"
 
@@ -97,12 +98,28 @@ Task<> PageReceiver::watch_offers(std::weak_ptr<bool> is_watching) {
     const size_t held = std::min<size_t>(
         std::ranges::count_if(resolvers_, &OfferResolver::is_held_up), kMaxHeldOffers);
     if (std::exchange(held_offers_, held) == held || destination_.puller) continue;
+    room_.notify();
     most_held_offers_ = std::max(most_held_offers_, held);
     proto::OffersHeld message;
     message.set_offers(held);
     destination_.source->tell(message);
   } while (!resolvers_.empty());
   *is_watching_ = false;
+}
+
+// Returns whether it has waited. A transfer can always resolve one offer, and an offer that waits
+// here has claimed nothing, so no other transfer waits for it.
+Task<bool> PageReceiver::wait_for_memory(size_t bytes) {
+  // A late neighbour's pages take no memory until they come, and it sends few at a time.
+  constexpr size_t kSharesWhileHeld = 4;
+  const auto has_room = [&] {
+    const size_t shares = held_offers_ > 0 ? kSharesWhileHeld : 1;
+    return bytes_being_resolved_ == 0 || (bytes_being_resolved_ + bytes) / shares <= queue_limit();
+  };
+  const bool waits = !has_room();
+  if (waits) co_await room_.until(has_room);
+  bytes_being_resolved_ += bytes;
+  co_return waits;
 }
 
 void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
@@ -133,12 +150,16 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .repeated = offer.attempt() > 0,
                              .ticket = offer.ticket(),
                              .proofs = {offer.proofs().begin(), offer.proofs().end()}};
+  const size_t bytes = request.pages.size() * kPageSize;
+  const bool lacked_memory = co_await wait_for_memory(bytes);
   OfferResolver resolver(destination_, request);
   resolvers_.insert(&resolver);
   if (!std::exchange(*is_watching_, true)) spawn("watching offers", watch_offers(is_watching_));
   OfferResolver::Result result;
   const auto error = co_await try_await(resolver.run(), result);
   resolvers_.erase(&resolver);
+  bytes_being_resolved_ -= bytes;
+  room_.notify();
   if (error) throw Error(*error);
 
   proto::Accepted accepted;
@@ -149,7 +170,7 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   accepted.set_found_on_host(result.found_on_host);
   accepted.set_found_in_rack(result.found_in_rack);
   accepted.set_saw_failure(result.saw_failure);
-  accepted.set_congested(result.congested || gave_way);
+  accepted.set_congested(result.congested || gave_way || lacked_memory);
   co_return accepted;
 }
 

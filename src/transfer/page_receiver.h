@@ -40,12 +40,15 @@ class PageReceiver {
   void write_zeros(std::span<const PageNumber> pages);
   Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages,
                                 std::vector<page::Fingerprint> fingerprints);
+  Task<bool> wait_for_memory(size_t bytes);
   Task<> watch_offers(std::weak_ptr<bool> is_watching);
 
   Destination destination_;
   page::PageSet open_pages_;
   size_t open_offers_ = 0;
   std::set<const OfferResolver*> resolvers_;
+  size_t bytes_being_resolved_ = 0;
+  CondVar room_;
   size_t held_offers_ = 0;  // as the source was last told
   size_t most_held_offers_ = 0;
   const std::shared_ptr<bool> is_watching_ = std::make_shared<bool>();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/cpu_limiter.h"
+#include "base/memory_limit.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway::transfer {
@@ -67,6 +68,7 @@ Task<size_t> PageSender::send(Filter chosen) {
   size_t count = 0;
   const page::PageSet pages = due();
   for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
+    window_.set_memory(queue_limit());
     co_await changed_.until(
         [&] { return window_.has_room(in_window(), priority_ == Priority::kUrgent) || failure_; });
     window_.set_cap(member_.view().cap_bits_per_second());

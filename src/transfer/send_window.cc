@@ -32,10 +32,12 @@ size_t SendWindow::pages_in_offer() const {
   const double pages = cap_bytes_per_second_ * std::min(to_seconds(kOfferLength) / bytes_per_page_,
                                                         to_seconds(kMaxOfferLength) / kPageSize);
   const double share = std::min(1.0, offers_ / kMinOffers);
-  return std::max<double>(share * std::min<double>(pages, kMaxPagesInOffer), kMinPagesInOffer);
+  const size_t most = std::min(kMaxPagesInOffer, most_pages_ / kMinOffers);
+  return std::max<double>(share * std::min<double>(pages, most), kMinPagesInOffer);
 }
 
 bool SendWindow::has_room(size_t open_offers, bool urgent) const {
+  if (open_offers >= kMinOffers && (open_offers + 1) * pages_in_offer() > most_pages_) return false;
   return open_offers <
          std::max(static_cast<size_t>(offers_), urgent ? kMinUrgentOffers : kMinOffers);
 }

@@ -21,6 +21,7 @@ class SendWindow {
   static constexpr size_t kMaxOffers = 32;
 
   void set_cap(uint64_t bits_per_second) { cap_bytes_per_second_ = bits_per_second / 8.0; }
+  void set_memory(uint64_t bytes) { most_pages_ = bytes / kPageSize; }  // for all open offers
 
   size_t pages_in_offer() const;
   bool has_room(size_t open_offers, bool urgent) const;
@@ -39,6 +40,7 @@ class SendWindow {
   static constexpr size_t kMinOffers = 2;
 
   double cap_bytes_per_second_ = 0;
+  size_t most_pages_ = SIZE_MAX;
   double offers_ = kMinOffers;               // below the minimum, the offers are smaller instead
   double bytes_per_page_ = kPageSize / 2.0;  // on the wire, of recent offers
 };

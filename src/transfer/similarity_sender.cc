@@ -1,5 +1,7 @@
 #include "transfer/similarity_sender.h"
 
+#include "base/memory_limit.h"
+
 namespace gangway::transfer {
 
 SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& gang,
@@ -18,6 +20,9 @@ Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
   const page::Effort codec = host_->codec.choose();
   if (codec != page::Effort::kCore || priority == Priority::kUrgent || missed_a_base_)
     co_return Compression{.effort = codec};
+  // Bases and their indexes would grow beyond this host's memory.
+  constexpr size_t kBasesBytes = page::BaseCache::kMaxPages * kPageSize;
+  if (queue_limit(kBasesBytes) < kBasesBytes) co_return Compression();
   const auto level = host_->effort.choose(pages);
   if (!level) co_return Compression();
   if (!encoder_) co_await make_encoder();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/memory_limit.h"
+
 namespace gangway::vault {
 
 ContentsSource FrameCache::before(ContentsSource source, LogId log) {
@@ -26,12 +28,12 @@ Task<Frame::Contents> FrameCache::contents_of(ContentsSource source, LogId log, 
 
 void FrameCache::trim() {
   constexpr size_t kMaxFrames = 128;
-  constexpr size_t kMaxBytes = 32 * kMiB;
+  const size_t max_bytes = queue_limit(32 * kMiB);
   size_t frames = 0;
   size_t bytes = 0;
   std::erase_if(entries_, [&](const auto& entry) {
     bytes += entry->contents.plain.size();
-    return ++frames > kMaxFrames || bytes > kMaxBytes;
+    return ++frames > kMaxFrames || bytes > max_bytes;
   });
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/memory_limit.h"
+
 namespace gangway::vault {
 namespace {
 
@@ -193,7 +195,9 @@ Task<> Log::write(std::span<const LogFile::Piece> pieces) {
 }
 
 Task<> Log::wait_for_capacity(uint64_t extra_bytes) {
-  const auto has_room = [&] { return is_refusing() || queued_bytes_ <= kMaxQueued + extra_bytes; };
+  const auto has_room = [&] {
+    return is_refusing() || queued_bytes_ <= queue_limit(kMaxQueued) + extra_bytes;
+  };
   pauses_waiting_ += extra_bytes > 0;
   const auto error = co_await try_await(disk_->await(Disk::kWrite, progress_, has_room));
   pauses_waiting_ -= extra_bytes > 0;
@@ -207,7 +211,7 @@ void Log::check_writable() const {
   disk_->check_not_hung(Disk::kWrite);
 }
 
-bool Log::has_capacity() const { return queued_bytes_ <= kMaxQueued; }
+bool Log::has_capacity() const { return queued_bytes_ <= queue_limit(kMaxQueued); }
 
 Task<> Log::flushed() {
   const uint64_t frames = frames_awaited_ = frames_put_;

@@ -503,7 +503,7 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
     up(lab, vms(count=2, compress=1.0, zero=0))
     victim = "r02-h01"
     config = lab.layout.host(victim).config
-    config.write_text('daemon_memory = "64MiB"\n' + config.read_text())
+    config.write_text('daemon_memory = "82MiB"\n' + config.read_text())
     lab.command("strike", "kill", victim)
     lab.command("undo")
     wait_for(lambda: all(host["live"] for host in ask(lab, "host", "list")))

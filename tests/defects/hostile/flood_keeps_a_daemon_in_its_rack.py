@@ -3,6 +3,7 @@ its rack, though it hangs up on its neighbours. With the argument `control`, the
 """
 
 import contextlib
+import re
 import struct
 import sys
 import threading
@@ -22,11 +23,12 @@ def flood(lab, victim):
 
 
 def main():
-    big = vms("big", count=1, rack="r02", memory="3GiB", zero=1.0, pools={}, dirty="0MB/s")
-    with lab_up(scenario(big, hosts=(1, 2), host_memory="4GiB"), "--loopback") as lab:
+    big = vms("big", count=1, rack="r02", memory="8GiB", zero=1.0, pools={}, dirty="0MB/s")
+    with lab_up(scenario(big, hosts=(1, 2), host_memory="9GiB"), "--loopback") as lab:
         victim = lab.vms()["big-0001"]["host"]
         files = lab.layout.host(victim)
-        files.config.write_text('daemon_memory = "32MiB"\n' + files.config.read_text())
+        least = 'memory = "64MiB"\ndaemon_memory = "82MiB"'  # its guest's hashes need more
+        files.config.write_text(re.sub("(?m)^memory = .*", least, files.config.read_text()))
         lab.command("strike", "kill", victim)
         threading.Thread(target=flood, args=[lab, victim], daemon=True).start()
         lab.command("undo")

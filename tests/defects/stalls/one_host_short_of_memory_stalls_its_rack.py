@@ -1,7 +1,8 @@
 """A daemon that stays above its `daemon_memory` takes its rack's lead again and again. No drain
 can enter the rack.
 
-The hashes of its own guest put it above the limit. Three healthy hosts have room for the drain.
+The hashes of its own guest, which is far larger than its `memory`, put it above the limit.
+Three healthy hosts have room for the drain.
 With the argument `control`, that daemon is simply dead.
 """
 
@@ -15,11 +16,12 @@ from harness import scenario, vms, wait_for
 
 
 def main():
-    big = vms("big", count=1, rack="r02", memory="3GiB", zero=1.0, pools={}, dirty="0MB/s")
-    with lab_up(scenario(vms(count=3), big, hosts=(1, 4), host_memory="4GiB")) as lab:
+    big = vms("big", count=1, rack="r02", memory="8GiB", zero=1.0, pools={}, dirty="0MB/s")
+    with lab_up(scenario(vms(count=3), big, hosts=(1, 4), host_memory="9GiB")) as lab:
         victim = lab.vms()["big-0001"]["host"]
         config = lab.layout.host(victim).config
-        config.write_text('daemon_memory = "32MiB"\n' + config.read_text())
+        least = 'memory = "64MiB"\ndaemon_memory = "82MiB"'
+        config.write_text(re.sub("(?m)^memory = .*", least, config.read_text()))
         lab.command("strike", "kill", victim)
         if "control" not in sys.argv:
             lab.command("undo")

@@ -1,4 +1,5 @@
 // Transfers that build no image, as those of domains. The test plays the move at both ends.
+#include "base/memory_limit.h"
 #include "dedup/service.h"
 #include "replication/service.h"
 #include "support/members.h"
@@ -217,6 +218,49 @@ TEST_P(PageCacheTest, SpillsEarlyOnlyIfThePlanWillNotFit) {
   planned.set_memory_bytes(4 * kGiB);
   cache.note_arrival(0, planned);
   run_until([&] { return cache.has_spilled_all(); });
+}
+
+TEST_P(PageCacheTest, AHostThatIsShortOfMemoryPullsForFewerOffers) {
+  constexpr size_t kOffers = 6;  // of 1 MiB each
+  constexpr size_t kEach = vault::kMaxPagesInFrame;
+  const Host& host = hosts_.at("b1");
+  result_of(replication::unlock(host.vault, host.member.ledger(), "gang"));
+  const auto source =
+      result_of(host.member.network().dial("a1", hosts_.at("a1").member.network().address()));
+  BufferSink sink("", kOffers * kEach);
+  PageReceiver receiver(result_of(host.dedup.session("gang")), sink, Keeping::kCache, source, "");
+  size_t pulling = 0, most = 0;
+  bool may_answer = false;
+  CondVar changed;
+  receiver.pull_with([&](const proto::Pull&) -> Task<net::WithPayload<proto::Pulled>> {
+    most = std::max(most, ++pulling);
+    co_await changed.until([&] { return may_answer; });
+    --pulling;
+    co_return net::WithPayload<proto::Pulled>();
+  });
+  const auto most_pulls = [&](size_t awaited) {
+    size_t offered = most = 0;
+    may_answer = false;
+    TaskGroup offers;
+    offers.start(for_each_index(kOffers, kOffers, [&](size_t i) -> Task<> {
+      std::vector<PageNumber> pages(kEach);
+      std::iota(pages.begin(), pages.end(), i * kEach);
+      proto::Offer offer;
+      write_runs(pages, *offer.mutable_pages());
+      offer.set_fingerprints(std::string(8 * kEach, 'f'));
+      ++offered;
+      co_await receiver.accept(offer);
+    }));
+    run_until([&] { return offered == kOffers && pulling >= awaited; });
+    may_answer = true;
+    changed.notify();
+    result_of(offers.join());
+    return most;
+  };
+  limit_queues_by(private_memory_bytes());
+  EXPECT_EQ(most_pulls(2), 2);
+  limit_queues_by(UINT64_MAX);
+  EXPECT_EQ(most_pulls(kOffers), kOffers);
 }
 
 TEST_P(PageCacheTest, ADiskThatTakesNothingMattersOnlyOnceMemoryIsFull) {

@@ -82,6 +82,12 @@ TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
   expect_refused(kControl, "{ c1 =", "{ c2 =", "d.toml:6: store.members: must include");
 }
 
+TEST_F(ConfigTest, TheDaemonsMemoryMustSufficeForItsGuestsPages) {
+  EXPECT_EQ(read(std::string("daemon_memory = \"112MiB\"\n") + kHost).daemon_memory, 112 * kMiB);
+  expect_refused(kHost, "data_dir", "daemon_memory = \"111MiB\"\ndata_dir",
+                 "d.toml:6: daemon_memory: must be at least 112MiB");
+}
+
 TEST_F(ConfigTest, ARemovedSettingSaysWhatToDoInstead) {
   expect_refused(
       kControl, "api =", "power_probe = [\"true\"], api =",

@@ -41,6 +41,15 @@ TEST(SendWindow, KeepsFewPagesOnOfferWhilePullsAreSlow) {
   EXPECT_EQ(window.pages_in_offer(), 1024);
 }
 
+TEST(SendWindow, StaysWithinItsMemory) {
+  SendWindow window;
+  window.set_cap(3'000'000'000);
+  for (const uint64_t memory : {40 * kMiB, 2 * kMiB}) {
+    window.set_memory(memory);
+    EXPECT_EQ(settled_width(window, 1000) * window.pages_in_offer() * kPageSize, memory);
+  }
+}
+
 TEST(SendWindow, DoesNotGrowWhileItIsNotFull) {
   SendWindow window;
   window.set_cap(3'000'000'000);

@@ -1,0 +1,136 @@
+"""One of Gangway's migrations at its source: waits for the outcome, and has Nova act on it."""
+
+import contextlib
+import logging
+import threading
+from collections.abc import Iterator
+
+from nova import context as contexts
+from nova import objects
+from nova.compute import task_states
+from nova.compute.manager import ComputeManager
+from nova.network.model import NetworkInfo
+from nova.objects.base import NovaObject
+from oslo_serialization import jsonutils
+
+from .agent import Agent, Claim, persist
+from .records import Records, find_instance, unfinished
+
+_STATUS = {"moved": "completed", "stayed": "failed", "cancelled": "cancelled", "unknown": "error"}
+
+_log = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def logging_failure(what: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception:
+        _log.exception("Could not %s", what)
+
+
+class Departure:
+    def __init__(
+        self,
+        manager: ComputeManager,
+        agent: Agent,
+        data: "objects.LibvirtLiveMigrateData",
+        mappings: "objects.BlockDeviceMappingList",
+    ) -> None:
+        """`mappings` are the source's. The database has the destination's by now."""
+        self._manager = manager
+        self._data = data
+        self._mappings = mappings
+        self._vifs = data.vifs if "vifs" in data else []
+        self.claim = Claim(agent, data.migration.instance_uuid, data.migration.uuid)
+        self.ended = threading.Event()
+
+    @classmethod
+    def from_note(cls, manager: ComputeManager, agent: Agent, note: str) -> "Departure":
+        context = contexts.get_admin_context()
+        parts = (NovaObject.obj_from_primitive(part, context) for part in jsonutils.loads(note))
+        return cls(manager, agent, *parts)
+
+    @classmethod
+    def unprepared(
+        cls, manager: ComputeManager, agent: Agent, migration: objects.Migration
+    ) -> "Departure":
+        """For one that a restart cut short before it had a note. Its rollback deletes no file."""
+        data = objects.LibvirtLiveMigrateData(
+            migration=migration, is_shared_instance_path=True, is_shared_block_storage=True
+        )
+        mappings = objects.BlockDeviceMappingList.get_by_instance_uuid(
+            contexts.get_admin_context(), migration.instance_uuid
+        )
+        return cls(manager, agent, data, mappings)
+
+    def note(self) -> str:
+        return jsonutils.dumps([part.obj_to_primitive() for part in (self._data, self._mappings)])
+
+    def outcome(self, context: contexts.RequestContext) -> str:
+        def activate_ports() -> None:
+            with logging_failure(f"activate the ports of {self.claim.instance} early"):
+                if instance := find_instance(context, self.claim.instance):
+                    network = self._manager.network_api
+                    network.migrate_instance_start(context, instance, self._data.migration)
+
+        return self.claim.outcome(activate_ports)
+
+    def conclude(self, context: contexts.RequestContext, outcome: str) -> None:
+        """Returns once all records agree with the outcome."""
+        uuid, ports = self.claim.instance, [vif.port_id for vif in self._vifs]
+        _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
+        with logging_failure(f"end the migration of {uuid} in Nova's own way"):
+            if outcome == "moved" or (outcome == "unknown" and not self._is_here()):
+                self._complete(context, is_certain=outcome == "moved")
+            else:
+                self._roll_back(context)
+
+        def settle() -> None:
+            if outcome != "unknown" or self._is_here() or not find_instance(context, uuid):
+                Records(self._manager, self.claim.migration).settle(_STATUS[outcome], ports)
+
+        persist(f"settle the records of {uuid}", settle)
+
+    def _is_here(self) -> bool:
+        return self.claim.instance in self._manager.driver.list_instance_uuids()
+
+    def _is_open(self, instance: objects.Instance) -> bool:
+        is_ours = instance and instance.host == self._manager.host
+        return bool(is_ours and unfinished(uuid=self.claim.migration))
+
+    def _complete(self, context: contexts.RequestContext, is_certain: bool) -> None:
+        instance = find_instance(context, self.claim.instance)
+        if is_certain and self._is_open(instance) and instance.task_state == task_states.MIGRATING:
+            destination = self._data.migration.dest_compute
+            self._manager._post_live_migration(
+                context, instance, destination, False, self._data, self._mappings
+            )
+        else:
+            self._leave_host(context.elevated(read_deleted="yes"))
+
+    def _leave_host(self, context: contexts.RequestContext) -> None:
+        """The part of Nova's completion that only the source can do."""
+        manager, driver = self._manager, self._manager.driver
+        instance = objects.Instance.get_by_uuid(context, self.claim.instance)
+        volumes = manager._get_instance_block_device_info(context, instance, bdms=self._mappings)
+        network = NetworkInfo.hydrate([vif.source_vif for vif in self._vifs])
+        driver.post_live_migration(context, instance, volumes, self._data)
+        driver.post_live_migration_at_source(context, instance, network)
+        if not self._data.is_shared_instance_path:
+            driver.delete_instance_files(instance)
+
+    def _roll_back(self, context: contexts.RequestContext) -> None:
+        instance = find_instance(context, self.claim.instance)
+        tasks = (task_states.MIGRATING, task_states.DELETING, None)
+        if self._is_open(instance) and instance.task_state in tasks:
+            migration = self._data.migration
+            # The migration stays open until its records are settled.
+            self._manager._rollback_live_migration(
+                context,
+                instance,
+                migration.dest_compute,
+                self._data,
+                migration_status=migration.status,
+                source_bdms=self._mappings,
+            )

@@ -1,0 +1,178 @@
+"""Makes Nova's database, Placement, Neutron and Cinder agree with a migration's outcome.
+
+Nova's own completion and rollback need both hosts, cannot be repeated, and only log most failures.
+These steps work from any state that those leave, on any host, any number of times.
+"""
+
+from collections.abc import Iterable
+from typing import Any
+
+from nova import context as contexts
+from nova import exception, objects
+from nova.compute import task_states
+from nova.compute.manager import ComputeManager
+from nova.network import neutron
+from nova.virt import block_device
+from nova.volume import cinder
+
+UNFINISHED = ["queued", "preparing", "running"]
+_FAILED = ("error", "failed", "cancelled")
+_EVACUATING = ("accepted", "pre-migrating")
+# These tasks change the same records.
+_RIVAL_TASKS = ("rebuild", "shelving")
+
+
+def find_instance(context: contexts.RequestContext, uuid: str) -> Any:
+    """None if it has been deleted."""
+    try:
+        details = ["flavor", "info_cache", "metadata", "system_metadata", "migration_context"]
+        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=details)
+    except exception.InstanceNotFound:
+        return None
+
+
+def find_migrations(**filters: object) -> list[objects.Migration]:
+    """The oldest comes first. Those of deleted instances are included."""
+    context = contexts.get_admin_context(read_deleted="yes")
+    return sorted(objects.MigrationList.get_by_filters(context, filters), key=lambda each: each.id)
+
+
+def unfinished(**filters: object) -> list[objects.Migration]:
+    return find_migrations(migration_type="live-migration", status=UNFINISHED, **filters)
+
+
+def may_have_left(instance: objects.Instance) -> bool:
+    """Whether, by Nova's records alone, a live migration may have taken it from instance.host."""
+    history = find_migrations(instance_uuid=instance.uuid)
+    latest = [each for each in history if each.status not in _FAILED + _EVACUATING][-1:]
+    return any(each.is_live_migration and each.source_compute == instance.host for each in latest)
+
+
+class Records:
+    """Those of one migration. Each method raises if it has not finished, and may be called again."""
+
+    def __init__(self, manager: ComputeManager, migration: str) -> None:
+        self._manager = manager
+        self._placement = manager.reportclient
+        self._context = contexts.get_admin_context()
+        (self._migration,) = find_migrations(uuid=migration)
+        self._uuid = self._migration.instance_uuid
+        self._ends = {self._migration.source_compute, self._migration.dest_compute}
+
+    def settle(self, status: str, ports: Iterable[str] = ()) -> None:
+        """`status` is "completed" if the guest has moved. A deleted instance forgets its `ports`."""
+        instance = find_instance(self._context, self._uuid)
+        if not instance:
+            return self.erase(status, ports)
+        if (instance.task_state or "").startswith(_RIVAL_TASKS):
+            raise exception.MigrationError(reason=f"the instance is {instance.task_state}")
+        history = find_migrations(instance_uuid=self._uuid)
+        later = [m for m in history if m.id > self._migration.id and m.status not in _FAILED]
+        # A later migration looks after the instance's records itself. An evacuation does not.
+        if instance.host and all(each.migration_type == "evacuation" for each in later):
+            was_evacuated = any(each.status not in _EVACUATING for each in later)
+            has_moved = status == "completed" and instance.host in self._ends and not was_evacuated
+            home = self._migration.dest_compute if has_moved else instance.host
+            node = self._migration.dest_node if has_moved else instance.node
+            self._bind_ports(instance, home)
+            self._attach_volumes(instance, home)
+            self._allocate(home, node)
+            self._place(instance, home, node)
+        self._close(status)
+
+    def erase(self, status: str, ports: Iterable[str]) -> None:
+        """Removes what the migration holds for a deleted instance. Nova's deletion leaves that."""
+        client = neutron.get_client(self._context, admin=True)
+        for port in ports:
+            if any(p["device_id"] in ("", self._uuid) for p in client.list_ports(id=port)["ports"]):
+                for binding in client.get(client.port_bindings_path % port)["bindings"]:
+                    if binding["status"] == "INACTIVE":
+                        client.delete_port_binding(port, binding["host"])
+        for attachment in self._attachments():
+            self._manager.volume_api.attachment_delete(self._context, attachment.id)
+        self._close(status)
+        # Last, since a rollback may just have given the migration's allocation to the instance.
+        self._placement.delete_allocation_for_instance(self._context, self._uuid, force=True)
+
+    def _bind_ports(self, instance: objects.Instance, home: str) -> None:
+        network, at_home = self._manager.network_api, instance.obj_clone()
+        at_home.host = home
+        network.migrate_instance_start(self._context, at_home, objects.Migration(dest_compute=home))
+        for host in self._ends - {home}:
+            network.setup_networks_on_host(self._context, at_home, host, teardown=True)
+        if any("migrating_to" in (vif["profile"] or {}) for vif in instance.get_network_info()):
+            network.get_instance_nw_info(self._context, at_home)  # renews Nova's copy
+
+    def _attachments(self) -> list[Any]:
+        options = {"all_tenants": 1, "instance_id": self._uuid}
+        client = cinder.cinderclient(self._context, "3.44", skip_version_check=True)
+        return [a for a in client.attachments.list(search_opts=options) if a.instance == self._uuid]
+
+    def _attach_volumes(self, instance: objects.Instance, home: str) -> None:
+        context, volumes = self._context, self._manager.volume_api
+        mappings = [each for each in instance.get_bdms() if each.is_volume and each.attachment_id]
+        attachments = self._attachments() if mappings else []
+        for mapping in mappings:
+            ours = {each.id for each in attachments if each.volume_id == mapping.volume_id}
+            details = cinder.cinderclient(context).volumes.get(mapping.volume_id).attachments
+            at_home = ours & {a["attachment_id"] for a in details if a["host_name"] == home}
+            if at_home and mapping.attachment_id not in at_home:
+                mapping.attachment_id = min(at_home)
+                volume = block_device.convert_volume(mapping)
+                volume.refresh_connection_info(context, instance, volumes, self._manager.driver)
+            for spare in ours - {mapping.attachment_id} if at_home else ():
+                volumes.attachment_delete(context, spare)
+
+    def _allocate(self, home: str, node: str) -> None:
+        """The migration holds the source's share, and the instance the destination's."""
+        context, placement, migration = self._context, self._placement, self._migration
+
+        def provider(host: str, node: str) -> str:
+            return objects.ComputeNode.get_by_host_and_nodename(context, host, node).uuid
+
+        held = placement.get_allocs_for_consumer(context, migration.uuid)
+        if not held["allocations"]:
+            return
+        own = placement.get_allocs_for_consumer(context, self._uuid)
+        wanted = held["allocations"]
+        if home != migration.source_compute:
+            # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
+            root = provider(home, node)
+            tree = {each["uuid"] for each in placement.get_providers_in_tree(context, root)}
+            source = provider(migration.source_compute, migration.source_node)
+            allowed = tree | wanted.keys() - {source}  # shared storage is in no tree
+            kept = {uuid: share for uuid, share in own["allocations"].items() if uuid in allowed}
+            wanted = kept | {root: wanted[source]}
+        shares = {uuid: {"resources": share["resources"]} for uuid, share in wanted.items()}
+        change = {"allocations": shares, "consumer_generation": own.get("consumer_generation")}
+        release = held | {"allocations": {}}
+        # In one step, since the source may have no room for its share twice.
+        both = {self._uuid: held | change, migration.uuid: release}
+        reply = placement.post("/allocations", both, version="1.28")
+        if not reply:
+            raise exception.AllocationUpdateFailed(consumer_uuid=self._uuid, error=reply.text)
+
+    def _place(self, instance: objects.Instance, home: str, node: str) -> None:
+        task = instance.task_state
+        if instance.host == home and task != task_states.MIGRATING:
+            return
+        if instance.host != home:
+            instance.apply_migration_context()
+            instance.host, instance.node = home, node
+        instance.drop_migration_context()
+        if task == task_states.MIGRATING:
+            instance.task_state = None
+        instance.progress = 0
+        instance.save(expected_task_state=[task])
+        if task == task_states.DELETING:  # the order went to the source
+            self._manager.compute_rpcapi.terminate_instance(
+                self._context, instance, instance.get_bdms()
+            )
+
+    def _close(self, status: str) -> None:
+        self._placement.delete_allocation_for_instance(
+            self._context, self._migration.uuid, consumer_type="migration", force=True
+        )
+        if self._migration.status in UNFINISHED or status == "completed":
+            self._migration.status = status
+            self._migration.save()

@@ -147,13 +147,18 @@ An independent review got the same crash in 5 of 10 runs with plain `virsh migra
 The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. One of them waits for its drain only while libvirtd lives. Otherwise they demand the same of Gangway, and each passes when the crash is forced.
 `tests/maintenance` and `tests/libvirt/all-faults`, which CI does not run, can still meet that crash.
 
-## Still open: a libvirtd that shut down unasked
+## Daemons that shut down unasked
 
-`test_a_domain_that_came_back_from_a_handover_stays_defined_when_it_stops` failed once in a full run at `4307ef3a`. The destination's libvirtd had shut down cleanly, as after a SIGTERM,
-within 0.3 s of the drain's cancellation. Gangway sends libvirtd no such signal. The test then passed 34 times by itself.
+Two tests each failed once in a full run, because a process had ended cleanly, as after a SIGTERM. Neither Gangway nor the lab sends those processes one.
 
-The suspect is another lab's libvirtd, which [signals the ids of QEMUs that have ended](libvirt-lab.md#tiny-domains): all labs of a run share 32,768 ids. That is not proven, and a fault of libvirt
-in a cancelled Prepare is not ruled out. A PID namespace around the whole run would tell them apart.
+- In `test_a_domain_that_came_back_from_a_handover_stays_defined_when_it_stops`, at `4307ef3a`, it was the destination's libvirtd.
+- In `test_a_move_that_is_aborted_while_qemu_is_slow_to_stop_the_guest_lets_it_run_on`, at `357d805d`, it was the source's `gangwayd`. Our first guess was a crash among the overlapped steps of an aborted pause.
+  But its log ends with "stopping on SIGTERM", and its exit status was 0.
+
+All labs of a run shared 32,768 process ids. In the second case the ids went from 31,766 round to 2,282 in 3.4 s, so each came back about every 30 s, mostly for a thread. A signal to a thread's id reaches its whole process.
+And libvirtd [signals the ids of QEMUs that have ended](libvirt-lab.md#tiny-domains), which many tests provoke by ending a QEMU while its libvirtd is down or frozen. The sender was not recorded, so the cause is inferred.
+
+A run of the tests now has a PID namespace, with 4 million ids (`tests/conftest.py`). At that rate a run uses a fifth of them.
 
 ## Pages that a frozen host did not keep
 

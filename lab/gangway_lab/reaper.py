@@ -15,7 +15,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from . import cgroups, errors, linux, network, processes
+from . import cgroups, errors, linux, network, process_ids, processes
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _MANY_DOMAINS = 100
@@ -38,24 +38,13 @@ def wait(reaper):
 
 
 def with_enough_ids(scenario, work):
-    """Makes work() run in a PID namespace if it has many domains. From Linux 6.14 that has 4 million ids.
-
-    libvirt signals a QEMU by its id even after it has ended. Many hosts that share a machine's 32,768
-    ids use them all in seconds, and libvirt then kills other domains. See journal/libvirt-lab.md.
-    """
+    """Makes work() run with process ids of its own if it has many domains."""
     if len(scenario.domains()) < _MANY_DOMAINS or os.geteuid() != 0:
         return work
 
-    def be_init():
-        linux.mount("proc", "/proc", "proc")
-        worker = _fork(work)
-        while (ended := os.wait())[0] != worker:
-            pass
-        return _status_of(ended[1])
-
     def enter():
-        linux.unshare(linux.NEW_PROCESS_IDS | linux.NEW_MOUNTS)
-        return _status_of(os.waitpid(_fork(be_init), 0)[1])
+        process_ids.enter_own()
+        return work()
 
     return enter
 

@@ -27,3 +27,9 @@ def test_a_lab_with_many_domains_has_process_ids_of_its_own(tmp_path):
     work = reaper.with_enough_ids(many, count_processes)
     child = reaper.start(Layout(tmp_path), work, outlive=False, keep_logs=bool)
     assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="libvirt hosts need root")
+def test_a_run_of_the_tests_has_too_many_process_ids_to_use_one_twice():
+    """Or one lab's libvirtd, which signals a QEMU that has ended, ends a daemon of another lab."""
+    assert int(Path("/proc/sys/kernel/pid_max").read_text()) >= 1 << 22

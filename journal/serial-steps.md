@@ -81,4 +81,4 @@ So moves take turns only once their short rounds have become slow (`move/last_ro
 
 A report once gave 1,351 ms for a pause that the guest felt as 704. That run was not kept, but two errors were found, of which the second has no bound. The source counted from when it asked for the stop, and QEMU has taken 30 ms and more to act on that.
 And it counted until it heard of the resume, or had settled the outcome with the store. Now the pause begins at the stamp of QEMU's `STOP` event, and ends by the destination's clock.
-The two clocks are compared in each `Prepared`, so a root that waits in the socket of a stalled destination counts too. If the destination's daemon dies between the resume and its note of that, the figure is still too high.
+The two clocks are compared in each `Prepared`, so a root that waits in the socket of a stalled destination counts too. If the destination's daemon dies between the resume and its note of that, the figure is [a lower bound](bugs/pause-runs-on-while-its-daemon-is-dead.md).

@@ -42,7 +42,8 @@ void EventLog::began(const char* event, Json line) {
   if (counter_ == nullptr && !spec_.counter.empty()) counter_ = map_counter(spec_.counter);
   if (counter_ != nullptr) counter_[kPid] = getpid();
   wrote();
-  append(spec_.log, event, monotonic_ns(), std::move(line));
+  began_ns_ = monotonic_ns();
+  append(spec_.log, event, began_ns_, std::move(line));
 }
 
 void EventLog::stopping() {

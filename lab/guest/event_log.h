@@ -27,6 +27,7 @@ class EventLog {
 
   void started();
   void resumed(bool loaded, Stop after = Stop::kPause);
+  int64_t began_ns() const { return began_ns_; }  // the time of the last of those two
   void stopping();  // its processors have stopped, so the next pause counts from now
   void wait_if_held_paused() const { wait_at_gate(".hold-pause"); }
   void paused(
@@ -44,6 +45,7 @@ class EventLog {
   std::string host_;
   const Subject& subject_;
   volatile uint64_t* counter_ = nullptr;
+  int64_t began_ns_ = 0;
   std::optional<int64_t> stopped_ns_;
 };
 

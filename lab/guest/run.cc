@@ -152,6 +152,7 @@ class Instance {
       pause();
     } else if (request == "resume") {
       resume();
+      return std::to_string(event_log_.began_ns());
     } else if (request == "quiesce") {
       quiesce();
     } else if (request.starts_with("slow ")) {

@@ -284,6 +284,8 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
       co_await apply_record(*after);
   } else if (own) {
     co_await blocking().run([&] { own->vmm().resume(); }, Priority::kUrgent);
+    move::PauseNote::end(guests_.directory_of(own->instance()),
+                         own->vmm().resumed_at().value_or(now()));
     own->note_running();
     guests_.note_life(*own, record);
     guests_.note_running(*own);
@@ -314,7 +316,6 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
     proto::ChangeGuest change = ledger::synced_request(self_, guest, MoveId{move.id()}, {});
     if (record.uncommitted().awaits_resume()) {
       const Path directory = guests_.directory_of(InstanceId{record.instance()});
-      move::PauseNote::end(directory);  // apply_record() has just resumed it
       if (const auto pause = move::PauseNote::read(directory))
         change.mutable_synced()->set_held_us(to_microseconds(pause->length()));
     }

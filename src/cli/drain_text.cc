@@ -262,6 +262,10 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("These figures may lack bytes and pauses of {} whose source told none.\n",
                         counted(moves.without_stats(), "attempt"));
   }
+  if (moves.pauses_unseen() > 0) {
+    text += fmt::format("{} may have been longer, since a daemon died as it resumed the guest.\n",
+                        counted(moves.pauses_unseen(), "pause"));
+  }
   if (moves.pauses_cancelled() > 0) {
     text +=
         fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));

@@ -33,6 +33,8 @@ std::string describe_report(const api::Report& report) {
       note += fmt::format("{}throttled by up to {}: {}", note.empty() ? "" : "; ",
                           percent(stats.throttled(), 1), stats.throttle_reason());
     }
+    if (move.pause_end_unseen())
+      note += fmt::format("{}its pause may have been longer", note.empty() ? "" : "; ");
     moves.add({move.guest(), move.source(), move.destination(),
                absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
                format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),

@@ -94,8 +94,6 @@ class Arrival {
   // for writing: the source may yet run on. Throws Error::kNoRoom if this host would always refuse
   // it.
   virtual void load_device_state(std::string_view state) = 0;
-  // When Vmm::resume_arrival() let it run, if that did more afterwards. It does not block.
-  virtual std::optional<Time> resumed_at() const { return std::nullopt; }
 };
 
 }  // namespace gangway::guest

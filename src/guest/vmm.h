@@ -30,6 +30,8 @@ class Vmm {
   virtual Arrival& arrival() = 0;  // only of an instance that was started as Start::kEmpty
 
   virtual void resume() = 0;  // it is safe to repeat
+  // When the last resume let the guest run, if that was before it returned. It does not block.
+  virtual std::optional<Time> resumed_at() const { return std::nullopt; }
 
   // An instance that a move has brought starts in two steps, after the handover. Each returns why
   // not if the instance cannot run and certainly never has, and the caller then destroys it.

@@ -58,6 +58,7 @@ void DepartingGuest::note_lasting_pause(uint64_t move) const {
 Task<> DepartingGuest::resume() {
   note_throttle_ended();
   const auto undo = [&] {
+    PauseNote::renew(directory_);
     if (throttle_ > 0) guest_.vmm().departure().set_throttle(0);
     guest_.vmm().departure().cancel();
     if (is_paused()) guest_.vmm().resume();

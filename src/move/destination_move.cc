@@ -120,10 +120,13 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
     const bool has_died = !vmm.is_alive() && guest::writes_to_disk(guest_->definition());
     return has_died ? "its instance died before it ran" : vmm.finish_arrival();
   };
-  const auto resume = [&] { return first_resume(vmm); };
+  const auto resume = [&] {
+    PauseNote::renew(directory_);
+    return first_resume(vmm);
+  };
   std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
   if (why_not.empty()) why_not = co_await blocking().run(resume, Priority::kUrgent);
-  started_ = vmm.arrival().resumed_at().value_or(now());
+  started_ = vmm.resumed_at().value_or(now());
   PauseNote::end(directory_, started_);
   if (why_not.empty()) co_return ledger::RunDecision::kRun;
 

@@ -37,7 +37,8 @@ Task<> report_outlasting_pause(ledger::Client& ledger, const guest::LocalGuest& 
   PauseNote::remove(directory);
   proto::ReportMoveStats report;
   report.set_id(note->move);
-  report.set_outlasting_pause_us(to_microseconds(note->length()));
+  report.set_outlasting_pause_us(to_microseconds(std::max<Duration>(note->length(), 1us)));
+  report.set_pause_end_unseen(note->is_end_unseen);
   // The first try holds the guest's next move up, and so the end of its drain.
   if (!co_await try_await(ledger.send_stats(report))) co_return;
   spawn("reporting a pause of " + instance.name(), [&ledger, report]() -> Task<> {

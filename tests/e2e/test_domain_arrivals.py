@@ -84,6 +84,14 @@ def moves(lab):
     ]
 
 
+def felt_us(lab, name):
+    """All of its pauses together, by its own log."""
+    signs = {"pause": -1, "resume": 1}
+    lines = [line for line in lab.log(name) if line["event"] in signs]
+    lines = lines[[line["event"] for line in lines].index("pause") :]
+    return sum(signs[line["event"]] * line["monotonic_ns"] for line in lines) / 1000
+
+
 def keep_writers_out(file):
     """As QEMU does for a disk that it writes to: byte 201 says that it shares no writing."""
     fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 201, 1, 0))
@@ -261,8 +269,15 @@ def test_the_reported_pause_is_what_the_guest_felt_even_if_its_source_hears_late
     lab.command("undo")
     assert drain.wait(300) == 0
     (move,) = json.loads(lab.gangway("drains", "report", "--json").stdout)["moves"]
-    signs = {"pause": -1, "resume": 1}
-    lines = [line for line in lab.log("web") if line["event"] in signs]
-    lines = lines[[line["event"] for line in lines].index("pause") :]
-    felt_us = sum(signs[line["event"]] * line["monotonic_ns"] for line in lines) / 1000
-    assert int(move["known_pause_us"]) == pytest.approx(felt_us, abs=1e6)
+    assert int(move["known_pause_us"]) == pytest.approx(felt_us(lab, "web"), abs=1e6)
+
+
+def test_a_pause_whose_end_no_daemon_saw_is_reported_as_a_lower_bound(lab):
+    start(lab, Fleet(lab), "web")
+    drain, _, _ = handed_over(lab, "web")
+    time.sleep(2)  # the length of the fault
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    (move,) = moves(lab)
+    assert move["pause_end_unseen"] and 0 < int(move["held_us"]) < felt_us(lab, "web")
+    assert "1 pause may have been longer" in lab.gangway("drains", "report").stdout

@@ -60,6 +60,9 @@ Task<> Settler::gather_facts() {
   }
   if (state.never_ran) facts_.arrival = MoveFacts::Arrival::kNeverRan;
   if (instance_ && instance_->has_run_here()) facts_.arrival = MoveFacts::Arrival::kRan;
+  const bool has_ended = facts_.process == Process::kNone && !state.never_ran;
+  if (has_ended || facts_.process == Process::kFree || facts_.process == Process::kHeldButRuns)
+    move::PauseNote::end_unseen(directory_);
   facts_.is_defined = state.is_defined;
   facts_.autostart = state.is_autostart_parked ? Autostart::kParked
                      : state.autostart         ? Autostart::kOn
@@ -154,6 +157,7 @@ Task<> Settler::resume() {
   if (!facts_.is_source && facts_.process == Process::kHeld) {
     co_await resume_arrival();
   } else {
+    move::PauseNote::renew(directory_);
     co_await blocking().run([&] { instance_->vmm().resume(); }, Priority::kUrgent);
   }
   if (!refusal_.empty()) co_return;
@@ -172,11 +176,13 @@ Task<> Settler::resume_arrival() {
   const bool is_untouched =
       !has_run && co_await move::matches_root(*instance_, record_->uncommitted());
   if (is_untouched) {
+    move::PauseNote::renew(directory_);
     refusal_ = co_await blocking().run([&] { return move::first_resume(vmm); }, Priority::kUrgent);
     if (!refusal_.empty())
       spdlog::warn("it goes back to its source: {}: guest={}", refusal_, name_);
     co_return;
   }
+  move::PauseNote::end_unseen(directory_);
   co_await blocking().run([&] {
     vmm.stay_suspended();
     vmm.resume();
@@ -250,10 +256,11 @@ Task<> Settler::sync_arrival() {
 
 Task<> Settler::report(Report::What what) {
   const auto pause = move::PauseNote::read(directory_);
-  record_ = co_await parts_.ledger.ask(
+  proto::ChangeGuest change =
       ledger::arrival_request(parts_.ledger.self(), name_, instance_made_by(move_), what,
-                              pause ? pause->length() : Duration(), refusal_),
-      ledger::Urgent::kSoon);
+                              pause ? pause->length() : Duration(), refusal_);
+  change.mutable_report()->set_pause_end_unseen(pause && pause->is_end_unseen);
+  record_ = co_await parts_.ledger.ask(std::move(change), ledger::Urgent::kSoon);
 }
 
 // The domain may have run at its destination, and have got other disks there. If the storage

@@ -52,7 +52,7 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
 // unreadable.
 void add_pauses(const Records& records, api::Drain& progress) {
   std::vector<uint64_t> pauses;
-  uint32_t over_limit = 0, cancelled = 0, broken_promises = 0;
+  uint32_t over_limit = 0, cancelled = 0, broken_promises = 0, unseen = 0;
   for (const auto& name : records.moves_of(progress.id())) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();
@@ -65,12 +65,14 @@ void add_pauses(const Records& records, api::Drain& progress) {
     over_limit += std::count_if(pauses.begin() + earlier, pauses.end(),
                                 [&](uint64_t us) { return us > limit; });
     cancelled += stats.cancelled_pause_us_size();
+    unseen += move.pause_end_unseen();
     broken_promises += stats.pause().pages_wrongly_unread() > 0;
     progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.slowdown()));
   }
   auto& totals = *progress.mutable_moves();
   totals.set_pauses_over_limit(std::max(totals.pauses_over_limit(), over_limit));
   totals.set_pauses_cancelled(std::max(totals.pauses_cancelled(), cancelled));
+  totals.set_pauses_unseen(std::max(totals.pauses_unseen(), unseen));
   totals.set_broken_promises(std::max(totals.broken_promises(), broken_promises));
   const api::Pauses summary = summarise_pauses(std::move(pauses));
   if (summary.max_ms() >= progress.pause().max_ms()) *progress.mutable_pause() = summary;

@@ -1,5 +1,6 @@
 #include "guest/emulated/emulated.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -51,7 +52,12 @@ class EmulatedGuest final : public DirectVmm {
   bool is_alive() override { return memory_.process().is_alive(); }
   void destroy() override { memory_.process().kill(); }
   void pause() override { ask("pause"); }
-  void resume() override { ask("resume"); }
+  // It answers with the time from which it has run, which an earlier daemon may have caused.
+  void resume() override {
+    int64_t nanoseconds = 0;
+    if (absl::SimpleAtoi(ask("resume"), &nanoseconds)) resumed_at_ = Time(nanoseconds * 1ns);
+  }
+  std::optional<Time> resumed_at() const override { return resumed_at_; }
   bool quiesce() override { return ask("quiesce").empty(); }
   void set_throttle(double share) override { ask(fmt::format("slow {}", share)); }
   std::string save_device_state() override { return ask("save"); }
@@ -64,6 +70,7 @@ class EmulatedGuest final : public DirectVmm {
 
   const Path directory_;
   ProcessMemory memory_;
+  std::optional<Time> resumed_at_;
 };
 
 }  // namespace

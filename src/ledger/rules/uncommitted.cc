@@ -138,6 +138,7 @@ Effect end_arrival(GuestRecord guest, const ChangeGuest::Report& report, int64_t
   // A domain whose arrival has been reported has run.
   if (!awaits_arrival(guest) || guest.state() != GuestRecord::RUNNING) return {};
   guest.mutable_uncommitted()->mutable_move()->set_held_us(report.held_us());
+  guest.mutable_uncommitted()->mutable_move()->set_pause_end_unseen(report.pause_end_unseen());
   if (never_ran) return undo_handover(guest, report.reason(), unix_ms);
   if (report.what() == ChangeGuest::Report::DIED_ON_ARRIVAL) {
     guest.set_state(GuestRecord::STOPPED);

@@ -239,7 +239,7 @@ std::string Domain::resume_arrival() {
         "resuming a domain", uuid_,
         [uuid = uuid_](virConnectPtr to) { return resume_or_tell_why_not(get_domain(to, uuid)); });
     if (!refusal.empty()) return refusal;
-    if (incoming_) incoming_->note_resumed();
+    resumed_at_ = now();
     settle_images();
     hold_.end();
   }

@@ -38,6 +38,7 @@ class Domain final : public guest::Vmm {
 
   bool is_held() override { return hold_.exists(); }
   void resume() override;
+  std::optional<Time> resumed_at() const override { return resumed_at_; }
   std::string finish_arrival() override;
   std::string resume_arrival() override;
   bool forbid_resume() override;
@@ -85,7 +86,8 @@ class Domain final : public guest::Vmm {
   std::atomic<bool> undefines_ = false;
   std::atomic<bool> had_lost_job_ = false;  // when it was ended
   std::atomic<bool> has_suspended_again_ = false;
-  bool has_tried_latch_ = false;  // in keep_paused()
+  std::optional<Time> resumed_at_;  // by resume_arrival()
+  bool has_tried_latch_ = false;    // in keep_paused()
   // If an earlier daemon left it held, and the guest may have run since.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move

@@ -27,9 +27,7 @@ class Incoming final : public guest::Arrival {
   std::string answer() override { return answer_; }
   void expect_pause() override;
   void load_device_state(std::string_view state) override;
-  std::optional<Time> resumed_at() const override { return resumed_at_; }
   void end_short_slices() { slices_.reset(); }
-  void note_resumed() { resumed_at_ = now(); }
 
   void finish();  // makes it an ordinary paused domain
 
@@ -62,7 +60,6 @@ class Incoming final : public guest::Arrival {
   Path tpm_;
   bool expects_pause_ = false;
   std::optional<ShortSlices> slices_;
-  std::optional<Time> resumed_at_;
   std::optional<guest::Process> qemu_;
   const DomainMemory* memory_ = nullptr;         // with the last
   std::optional<std::string> performed_cookie_;  // once loading has begun

@@ -109,6 +109,13 @@ TEST_F(Emulated, MovesFromAToBToC) {
   EXPECT_EQ(log[2]["loaded"], true);
 }
 
+TEST_F(Emulated, ALaterDaemonLearnsWhenTheGuestWasResumed) {
+  run_a_little(*start_copy(Start::kBoot));
+  const auto adopted = adopt(settings_, definition_, directory(0));
+  adopted->resume();
+  EXPECT_EQ(adopted->resumed_at(), Time(1ns * lines("log").back()["monotonic_ns"].get<int64_t>()));
+}
+
 TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
   constexpr PageNumber kChunk = page::DigestTable::kPagesInChunk;
   const auto copy =

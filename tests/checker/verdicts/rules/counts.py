@@ -3,7 +3,7 @@
 import math
 
 from .drains import span
-from .lives import PAUSE_SLACK, is_too_long
+from .lives import PAUSE_SLACK, is_too_long, may_be_longer
 
 
 def hashes_are_logged(s):
@@ -97,7 +97,7 @@ def pauses_that_are_taken_back_count_too(s):
             yield "C3", end, f"{guest} was paused for {end - begin:.1f} s, and ran on at {host}"
         cancelled = getattr(move, "stats", {}).get("cancelled_pause_us", ())
         told = max([getattr(move, "known_pause_us", 0), *cancelled]) / 1e6
-        if end - begin > told + PAUSE_SLACK:
+        if end - begin > told + PAUSE_SLACK and not may_be_longer(s, move, end):
             yield "E11", end, f"{guest} stood for {end - begin:.2f} s on {host}, and the report says {told} s"
 
 

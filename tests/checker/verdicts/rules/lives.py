@@ -88,13 +88,19 @@ def reported_pause(s, move, until):
     return min(move.known_pause_us, getattr(move, "stats", {}).get("pause_us", 0)) / 1e6
 
 
+def may_be_longer(s, move, until):
+    """Only a daemon that was struck can have missed the end of a pause."""
+    ends = [move.source, move.destination]
+    return getattr(move, "pause_end_unseen", False) and s.struck(move.opened, until + 5, ends)
+
+
 def pauses_keep_their_limit_and_are_reported(s):
     for move, seconds in pauses(s):
         until = move.paused + seconds
         if is_too_long(s, move, move.paused, until):
             yield "C3", until, f"{move.guest} was paused for {seconds:.1f} s"
         reported = reported_pause(s, move, until)
-        if not reported or seconds > reported + PAUSE_SLACK:
+        if not reported or (seconds > reported + PAUSE_SLACK and not may_be_longer(s, move, until)):
             text = f"{move.guest} was paused for {seconds:.2f} s, and the report says {reported} s"
             yield "E11", until, text
 

@@ -1,7 +1,8 @@
 """`gangway-lab probe`: what these machines can carry with no migrator.
 
 Every host of the drained racks sends plain TCP to every destination host. Each of those passes what
-it receives on to the next host of its rack, as a vault's log goes to its mirror.
+it receives on to the next host of its rack, as a vault's log goes to its mirror. A host with
+libvirt does not, since a domain's pages have no mirror.
 """
 
 import contextlib
@@ -74,6 +75,7 @@ def _send(plan, start):
 def _receive(plan, name, start):
     hosts, counts = plan.scenario.racks[plan.scenario.rack_of(name)].hosts, {}
     mirror = plan.addresses[hosts[(hosts.index(name) + 1) % len(hosts)]]
+    has_mirror = not plan.scenario.racks[plan.scenario.rack_of(name)].libvirt
 
     def discard(connection):
         block = bytearray(_BLOCK)
@@ -84,9 +86,10 @@ def _receive(plan, name, start):
     def pass_on(connection):
         block = memoryview(bytearray(_BLOCK))
         with contextlib.suppress(OSError):
-            onward = socket.create_connection((mirror, _MIRROR_PORT))
+            onward = has_mirror and socket.create_connection((mirror, _MIRROR_PORT))
             while size := connection.recv_into(block):
-                onward.sendall(block[:size])
+                if onward:
+                    onward.sendall(block[:size])
                 counts[connection] = counts.get(connection, 0) + size
 
     def serve(port, handle):

@@ -6,6 +6,33 @@ namespace {
 constexpr Duration kCountTimeout = 60s;
 constexpr Duration kTallyRetryPeriod = 30s;
 
+// A host whose record is unreadable is in no rack, but its pages still are.
+const proto::HostRecord& last_record_of(const DrainState& state, const std::string& host) {
+  const auto& hosts = state.cluster.ledger.hosts;
+  const auto& replaced = value_at(hosts.unreadable(), host).replaced;
+  return replaced ? *replaced : value_at(hosts.all(), host).record;
+}
+
+bool may_be_in(const DrainState& state, const std::string& rack, const std::string& host) {
+  const std::string& known = last_record_of(state, host).rack();
+  return known.empty() || known == rack;
+}
+
+// A host of an unknown rack stands for that rack.
+Names entered_racks(const DrainState& state) {
+  Names racks = state.entered;
+  racks.erase("");
+  for (const std::string& name : state.cluster.records.moves_of(state.id())) {
+    const std::string& host = state.cluster.ledger.moves.find(name)->destination();
+    if (const std::string& rack = last_record_of(state, host).rack(); !rack.empty()) {
+      racks.insert(rack);
+    } else if (state.entered.contains("")) {
+      racks.insert(host);
+    }
+  }
+  return racks;
+}
+
 // A core transfer is recorded in `copies` logs, and a host that is out may lose its log or the end
 // of it.
 bool may_have_lost_record(const DrainState& state, const std::string& rack) {
@@ -17,6 +44,9 @@ bool may_have_lost_record(const DrainState& state, const std::string& rack) {
   const auto is_still_out = [&](const std::string& host) {
     return has_been_out(host) && !state.cluster.racks.live(host);
   };
+  for (const auto& [host, entry] : state.cluster.ledger.hosts.unreadable()) {
+    if (may_be_in(state, rack, host)) return true;  // nobody follows its health
+  }
   const auto& hosts = state.cluster.records.hosts_in(rack);
   // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
   // their page caches if a drain is not announced for a while.
@@ -39,7 +69,7 @@ bool may_have_resent(const DrainState& state) {
   };
   return state.cluster.records.unreadable_moves_of(state.id()) > 0 ||
          !state.cluster.records.what_hides_a_move_of(state.id()).empty() ||
-         std::ranges::any_of(state.entered, saw_failure) ||
+         std::ranges::any_of(entered_racks(state), saw_failure) ||
          std::ranges::any_of(state.cluster.records.moves_of(state.id()), troubled);
 }
 
@@ -47,9 +77,7 @@ std::vector<const proto::MoveRecord*> moves_into(const DrainState& state, const 
   std::vector<const proto::MoveRecord*> moves;
   for (const std::string& name : state.cluster.records.moves_of(state.id())) {
     const proto::MoveRecord* move = state.cluster.ledger.moves.find(name);
-    if (std::ranges::count(state.cluster.records.hosts_in(rack), move->destination()) != 0) {
-      moves.push_back(move);
-    }
+    if (may_be_in(state, rack, move->destination())) moves.push_back(move);
   }
   return moves;
 }
@@ -62,12 +90,13 @@ proto::CountResends count_request_for(const DrainState& state, const std::string
   proto::CountResends request;
   request.set_gang(state.id());
   for (const std::string& name : sources) {
-    const proto::HostRecord* host = state.cluster.ledger.hosts.find(name);
+    const proto::HostRecord& host = last_record_of(state, name);
     const RackLinks& racks = state.cluster.racks;
-    if (host == nullptr || (racks.unreachable(name) && racks.reachable(host->rack()))) continue;
+    if (host.address().empty() || (racks.unreachable(name) && racks.reachable(host.rack())))
+      continue;
     proto::CountResends::Source& source = *request.add_sources();
     source.set_name(name);
-    source.set_address(host->address());
+    source.set_address(host.address());
   }
   return request;
 }
@@ -119,7 +148,8 @@ Task<api::Drain> count_resends(const DrainState& state) {
   api::Drain resends;
   if (may_have_resent(state)) {
     TaskGroup counting;
-    for (const auto& rack : state.entered) counting.start(count_in_rack(state, rack, resends));
+    for (const auto& rack : entered_racks(state))
+      counting.start(count_in_rack(state, rack, resends));
     co_await counting.join();
   }
   co_return resends;

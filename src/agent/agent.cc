@@ -71,14 +71,15 @@ Agent::Agent(net::Network& network, Settings settings)
       member_(network, ledger_,
               [this] {
                 proto::HostHealth health;
-                health.set_disk_free_bytes(vault_.free_bytes());
+                health.set_disk_free_bytes(vault_.free_bytes() + dedup_.staging_disk().bytes());
                 health.set_bytes_per_second(compute().max_threads() * kBytesPerCoreSecond);
                 return health;
               }),
       guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes, settings_.libvirt.get()),
       dedup_(
           vault_, member_, settings_.arrivals_log,
-          [this] { return as_residents(guests_.running()); }, cache_budget_),
+          [this] { return as_residents(guests_.running()); }, cache_budget_,
+          settings_.max_staged_bytes),
       vault_reconciler_(vault_, member_, fenced_ledger_, dedup_, guests_, settings_.scrubs),
       domains_(open_domains()) {
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {
@@ -111,6 +112,8 @@ void Agent::route(net::Router& router) {
   move::Precopy::route(router);
   router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) {
     member_.require_leader(call);
+    if (order.stage()) return stagings_.send(order, call.connection);
+    stagings_.stop_passes_over(order.guest());
     return moves_.send(order);
   });
   router.on<proto::BeginMove>(Allow::kHosts, [this](auto& request, Call& call) {
@@ -151,11 +154,14 @@ void Agent::route(net::Router& router) {
     member_.require_leader(call);
     return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());
   });
-  router.on<proto::SurveyHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
-    member_.require_leader(call);
-    surveys_.require_signed(request.survey());
-    return survey(guests_.running(), request.survey(), move_host_.full_reads);
-  });
+  router.on<proto::SurveyHost>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
+        member_.require_leader(call);
+        surveys_.require_signed(request.survey());
+        auto reply = co_await survey(guests_.running(), request.survey(), move_host_.full_reads);
+        co_await try_await(add_staged_samples(dedup_, request.survey(), reply));
+        co_return reply;
+      });
 }
 
 // Only work that a move or an image can run out of counts: not scrubbing, hashing or failed tries.
@@ -195,7 +201,7 @@ Task<> Agent::run() {
   spawn("watching this host's health", health_.run());
   if (settings_.cpu_limiter != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("trying how guests compress",
-        keep_trying_compression(guests_, [this] { return !member_.view().gangs().empty(); }));
+        keep_trying_compression(guests_, [this] { return member_.is_in_drain(); }));
   spawn("staying registered", registration_.keep([this] {
     vault_reconciler_.wake();
     return reconciler_.reconcile_all();

@@ -3,6 +3,7 @@
 #include "agent/domains/domains.h"
 #include "agent/gauges.h"
 #include "agent/moves.h"
+#include "agent/staging/stagings.h"
 #include "base/cpu_limiter.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/questions.h"
@@ -30,6 +31,7 @@ struct Settings {
   // For dedup::CacheBudget. Without the callback, the cache borrows no memory.
   uint64_t cache_bytes = 256 * kMiB;
   std::function<void(uint64_t)> on_cache_borrowed = nullptr;
+  uint64_t max_staged_bytes = UINT64_MAX;
   bool scrubs = true;  // false in tests whose damage must stay until a move meets it
 };
 
@@ -67,6 +69,7 @@ class Agent {
                               domains_ ? &domains_->moves() : nullptr};
   Moves moves_{move_host_, vault_,      dedup_,
                guests_,    reconciler_, domains_ ? &domains_->moves() : nullptr};
+  Stagings stagings_{move_host_, vault_, dedup_, guests_};
 };
 
 }  // namespace gangway::agent

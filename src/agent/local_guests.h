@@ -9,6 +9,9 @@
 
 namespace gangway::agent {
 
+// What a domain may have beyond its size: a display's memory, and firmware.
+constexpr uint64_t kDeviceMemory = 512 * kMiB;
+
 // Starts, adopts and destroys the instances on this host. Each has a directory named after its id,
 // from which a later daemon can adopt it. Loop only.
 class LocalGuests {

@@ -138,6 +138,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
     throw Error(Error::kNoRoom, "the destination has no libvirt");
   if (const std::string fault = vault_.disk().fault(); !fault.empty())
     throw Error(Error::kNoRoom, "the destination's vault disk has failed: {}", fault);
+  co_await dedup_.free_a_full_disk();
   if (vault_.free_bytes() < kMinFreeDisk)
     throw Error(Error::kNoRoom, "the destination's vault disk is full");
 
@@ -151,6 +152,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   } else {
     co_await destroy_leftovers(*record, request.guest());
   }
+  co_await host_.member.gang_of_drain(record->move().gang());
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();

@@ -22,6 +22,9 @@ constexpr Duration kMaxFirstHashing = 100ms;
 constexpr Duration kMaxHashing = 300ms;
 constexpr Duration kMaxTiming = 500ms;
 
+// Staged pages are known only by their fingerprints.
+uint32_t sample_of(page::Fingerprint fingerprint) { return page::hash_text("", fingerprint); }
+
 // The sample that stands for a page, unless the page's digest leaves it out.
 class Sampler {
  public:
@@ -29,17 +32,25 @@ class Sampler {
       : mask_(std::max(request.one_in(), 1U) - 1) {
     if (!local_guest.isolated_tenant().empty())
       circle_ = page::hash_text(local_guest.isolated_tenant());
+    if (const proto::Gang& gang = request.staged_gang(); request.has_staged_gang())
+      staged_.emplace(gang.secret(), gang.fingerprint_bytes(), local_guest.isolated_tenant());
   }
 
   std::optional<uint32_t> operator()(const page::Digest& digest) const {
+    if (digest.is_zero()) return std::nullopt;
+    if (staged_) {
+      const page::Fingerprint fingerprint = (*staged_)(digest);
+      return (fingerprint & mask_) == 0 ? std::optional(sample_of(fingerprint)) : std::nullopt;
+    }
     const uint64_t value = load<uint64_t>(digest.bytes.data()) ^ circle_;
-    if ((value & mask_) != 0 || digest.is_zero()) return std::nullopt;
+    if ((value & mask_) != 0) return std::nullopt;
     return value >> 32;
   }
 
  private:
   uint64_t mask_;
   uint64_t circle_ = 0;
+  std::optional<page::Fingerprinter> staged_;
 };
 
 void add_samples(guest::LocalGuest& local_guest, Sampler sampler, proto::GuestSurvey& found) {
@@ -153,6 +164,23 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
     *reply.add_guests() = std::move(found);
   }
   co_return reply;
+}
+
+Task<> add_staged_samples(dedup::Service& dedup, const proto::Survey& request,
+                          proto::SurveyReply& reply) {
+  const std::string& gang = request.staged_gang().id();
+  if (request.wanted().empty() || !dedup.staging_disk().has_logs_of(gang)) co_return;
+  const auto session = co_await dedup.session(gang);
+  const Samples wanted(request.wanted().begin(), request.wanted().end());
+  const uint32_t one_in = std::max(request.one_in(), 1U);
+  for (size_t shard = 0; shard < dedup::kShards; shard += one_in) {
+    proto::ShardContents contents;
+    session->store().staged().list(shard, contents);
+    for (const page::Fingerprint fingerprint : contents.stored()) {
+      if (fingerprint % one_in == 0 && wanted.contains(sample_of(fingerprint)))
+        reply.add_staged(sample_of(fingerprint));
+    }
+  }
 }
 
 }  // namespace gangway::agent

@@ -116,7 +116,7 @@ std::string read_own_address(const ConfigTable& root) {
 GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
-                   "hooks", "log"});
+                   "hooks", "log", "staging_disk"});
   GuestHostConfig host{.control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = read_memory(root),
                        .run_dir = root.path("run_dir")};
@@ -124,6 +124,7 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
   // is off because it opens one more port, and no drain needs it. Set it if you monitor each host.
   // journal/hostile-hosts.md, under "Also", tells only how they are printed.
   if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
+  if (root.has("staging_disk")) host.max_staged_bytes = root.size("staging_disk", 0);
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
   if (host.guests.libvirt_uri.empty()) host.unmanaged_libvirt = kLibvirtRunDir;
   if (host.guests.libvirt_uri == "none") host.guests.libvirt_uri.clear();

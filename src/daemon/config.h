@@ -16,6 +16,7 @@ struct GuestHostConfig {
   std::string rack;
   std::vector<std::string> control_hosts;
   uint64_t memory_bytes = 0;
+  uint64_t max_staged_bytes = UINT64_MAX;
   Path run_dir;
   Path arrivals_log;
   std::string metrics_address;  // empty if they are not served

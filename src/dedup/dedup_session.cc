@@ -15,6 +15,8 @@ namespace {
 // large log, because the log's other replica announces the same pages, and the servers ask again
 // later.
 constexpr Duration kMaxWaitForLogs = 1s;
+// Staged pages have no other replica. This is half of what a call waits for its reply.
+constexpr Duration kMaxWaitForStaged = 30s;
 // Inside a rack, compressing a page costs more CPU than sending the bytes that it saves. So pages
 // go plain until replies wait this long for the link.
 constexpr Duration kMaxQueueDelay = 20ms;
@@ -23,12 +25,14 @@ constexpr size_t kMaxUnsent = 64 * kMiB;  // to one neighbour
 }  // namespace
 
 DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member,
-                           RackPeers& peers, ArrivalsLog& arrivals_log, CacheBudget& cache_budget)
+                           RackPeers& peers, ArrivalsLog& arrivals_log, CacheBudget& cache_budget,
+                           StagingDisk& staging_disk)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),
       peers_(peers),
       arrivals_log_(arrivals_log),
+      staging_disk_(staging_disk),
       cache_(std::make_shared<PageCache>(
           cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {}
 
@@ -42,7 +46,9 @@ Task<> DedupSession::start(Residents residents) {
   if (!logs.empty()) {
     loading_ = true;
     spawn("loading logs", [self = shared_from_this(), logs] { return self->load_logs(logs); });
-    co_await loaded_.until([&] { return !loading_; }, now() + kMaxWaitForLogs);
+    const Duration most =
+        staging_disk_.has_logs_of(gang_.id()) ? kMaxWaitForStaged : kMaxWaitForLogs;
+    co_await loaded_.until([&] { return !loading_; }, now() + most);
   }
   if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
 }
@@ -58,9 +64,11 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
     if (stopped_) break;
     std::vector<vault::Extent> records;
     const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
+      ++frames;
+      if (staging_disk_.owns(*log))
+        return store_.staged().add(log, extent, share_fingerprints(label.fingerprints));
       store_.add_other(log, extent, label);
       if (label.kind == vault::Kind::kRecord) records.push_back(extent);
-      ++frames;
     };
     if (const auto error = co_await try_await(log->list(add))) {
       spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
@@ -107,6 +115,11 @@ const std::shared_ptr<replication::Writer>& DedupSession::writer() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!writer_) writer_ = replication::Writer::start(vault_, member_, gang_);
   return writer_;
+}
+
+std::shared_ptr<vault::Log> DedupSession::staging_log() {
+  if (stopped_) throw Error(Error::kConflict, "the staging is over");
+  return store_.staged().open_log([&] { return staging_disk_.new_log(gang_.id()); });
 }
 
 RecordWriter& DedupSession::records() {
@@ -194,6 +207,7 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   std::vector<VerifiedPages> found =
       co_await store_.read(fingerprints, wanted, fingerprinter, priority, damaged);
   reply.body.set_damaged(damaged);
+  reply.body.set_lost_staged(store_.staged().has_lost_some());
   const std::span<const page::Proof> proofs(request.proofs().data(), request.proofs_size());
   const page::Prover prover(fingerprinter, request.source(), caller);
   for (VerifiedPages& pages : found) {

@@ -6,6 +6,7 @@
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
 #include "dedup/record_writer.h"
+#include "dedup/staging_disk.h"
 #include "page/fingerprint_predictor.h"
 #include "replication/writer.h"
 
@@ -16,7 +17,7 @@ namespace gangway::dedup {
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-               ArrivalsLog& arrivals_log, CacheBudget& cache_budget);
+               ArrivalsLog& arrivals_log, CacheBudget& cache_budget, StagingDisk& staging_disk);
   // Lists the pages of the resident guests, and of the logs that an earlier daemon left for this
   // gang. Large logs go on loading after it has returned.
   Task<> start(Residents residents);
@@ -25,6 +26,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   bool stopped() const { return stopped_; }
 
   const proto::Gang& gang() const { return gang_; }
+  void note_adoption(const proto::Gang& gang) { gang_ = gang; }  // of its staging, by a drain
   bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
   page::Fingerprinter fingerprinter(std::string_view isolated_tenant, uint32_t attempt) const;
   RackPeers& peers() { return peers_; }
@@ -37,6 +39,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   IndexClient& client() { return client_; }
   IndexServer& server();
   const std::shared_ptr<replication::Writer>& writer();
+  std::shared_ptr<vault::Log> staging_log();  // the one that takes new pages
   RecordWriter& records();
   void flush_records() {
     if (records_) records_->flush();
@@ -67,11 +70,12 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   Task<std::shared_ptr<void>> wait_for_room(const net::Connection& connection, size_t bytes);
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);
 
-  const proto::Gang gang_;
+  proto::Gang gang_;
   vault::Vault& vault_;
   rack::Member& member_;
   RackPeers& peers_;
   ArrivalsLog& arrivals_log_;
+  StagingDisk& staging_disk_;
   bool stopped_ = false;
   bool loading_ = false;
   CondVar loaded_;

@@ -108,10 +108,11 @@ void LocalPageStore::note_placed(page::Fingerprint fingerprint, ResidentId resid
 void LocalPageStore::prefetch(page::Fingerprint fingerprint) const {
   if (own_log_) own_log_->prefetch(fingerprint);
   if (has_resident_pages_) resident_pages_.prefetch(fingerprint);
+  staged_.prefetch(fingerprint);
 }
 
 LocalPageStore::Found LocalPageStore::find(page::Fingerprint fingerprint) {
-  if (own_entry(fingerprint)) return {true};
+  if (own_entry(fingerprint) || staged_.find(fingerprint)) return {true};
   const InMemory* known = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
   return {.is_fast = known != nullptr && (known->ref.resident != 0 || known->cached)};
 }
@@ -177,16 +178,20 @@ Task<std::vector<VerifiedPages>> LocalPageStore::read(
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
     IndexList in_memory;
+    IndexList staged;
     std::map<LogIndex*, std::pair<IndexList, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_resident(fingerprints[i]) != nullptr) {
         in_memory.push_back(i);
+      } else if (!own_entry(fingerprints[i]) && staged_.find(fingerprints[i])) {
+        staged.push_back(i);
       } else if (const auto [log, location] = find_in_logs(fingerprints[i]); location) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }
     }
     if (!in_memory.empty()) co_await read_resident(reading, std::move(in_memory));
+    if (!staged.empty()) co_await read_staged(reading, std::move(staged));
     for (const auto& [log, wanted] : in_logs) {
       co_await read_stored(reading, log, wanted.first, wanted.second);
     }
@@ -235,6 +240,12 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
   }
 }
 
+Task<> LocalPageStore::read_staged(Reading& reading, IndexList which) {
+  VerifiedPages pages =
+      co_await staged_.read(reading.fingerprints, which, reading.fingerprinter, reading.priority);
+  reading.damaged |= !reading.keep(std::move(pages), which).empty();
+}
+
 // A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
 Task<> LocalPageStore::read_stored(Reading& reading, LogIndex* stored, IndexList which,
                                    Locations locations) {
@@ -268,6 +279,7 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex* stored, IndexList
 void LocalPageStore::list(size_t shard, proto::ShardContents& into) {
   if (own_log_) own_log_->list(shard, into);
   for (const LogIndex& other : other_logs_) other.list(shard, into);
+  staged_.list(shard, into);
   for (const auto& [fingerprint, known] : resident_pages_.shard(shard)) {
     if (known.cached) {
       into.add_stored(fingerprint);

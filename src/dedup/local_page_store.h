@@ -7,7 +7,7 @@
 #include "dedup/log_index.h"
 #include "dedup/page_cache.h"
 #include "dedup/resident_memory.h"
-#include "dedup/verified_pages.h"
+#include "dedup/staged_pages.h"
 #include "proto/dedup.pb.h"
 #include "vault/frame_cache.h"
 
@@ -17,7 +17,7 @@ using TenantId = uint32_t;
 
 // Finds the pages that this host can supply for one gang, by fingerprint. It reads them from a
 // guest's memory if it can, which is fast, but the guest may have overwritten them. Otherwise it
-// reads them from the page cache or the logs. Loop only.
+// reads them from the page cache, the staged pages or the logs. Loop only.
 class LocalPageStore {
  public:
   explicit LocalPageStore(PageCache* page_cache = nullptr) : page_cache_(page_cache) {}
@@ -43,7 +43,7 @@ class LocalPageStore {
   void note_placed(page::Fingerprint fingerprint, ResidentId resident, PageNumber page);
 
   struct Found {
-    bool is_fast = false;  // it is in memory or in the own log
+    bool is_fast = false;  // it is in memory, staged, or in the own log
   };
   // A whole page of the own log. Whoever holds an image gets all of each frame that it uses, so an
   // image may use only the frames of its own tenant.
@@ -69,6 +69,7 @@ class LocalPageStore {
                                         Priority priority, bool& damaged);
 
   void list(size_t shard, proto::ShardContents& into);
+  StagedPages& staged() { return staged_; }
   CoreTransferLog& core_transfers() { return core_transfers_; }
 
  private:
@@ -92,6 +93,7 @@ class LocalPageStore {
   ResidentPageRef* find_resident(page::Fingerprint fingerprint);
   std::pair<LogIndex*, vault::Location> find_in_logs(page::Fingerprint fingerprint);
   Task<> read_resident(Reading& reading, IndexList which);
+  Task<> read_staged(Reading& reading, IndexList which);
   // `stored` is null for the page cache.
   Task<> read_stored(Reading& reading, LogIndex* stored, IndexList which, Locations locations);
 
@@ -106,6 +108,7 @@ class LocalPageStore {
   // The pages whose place in `own_log_` another tenant's equal page has taken.
   absl::flat_hash_map<std::pair<page::Fingerprint, TenantId>, LogIndex::Entry> displaced_;
   std::deque<LogIndex> other_logs_;
+  StagedPages staged_;
   CoreTransferLog core_transfers_;
   vault::FrameCache cache_;
 };

@@ -26,6 +26,8 @@ const char* cause(vault::Origin origin) {
       return "the host that had pulled it was lost";
     case vault::Origin::kCoreAfterDamage:
       return "its stored replicas were damaged";
+    case vault::Origin::kCoreAfterLostStaging:
+      return "its staged copy was damaged, or was erased from a full disk";
     default:
       return "its first holder was unreachable, or had lost it, when it was claimed again";
   }

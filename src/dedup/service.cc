@@ -25,15 +25,17 @@ bool has_ticket(const proto::Fetch& request, std::string_view key) {
 }  // namespace
 
 Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-                 ListResidents residents, CacheBudget& cache_budget)
+                 ListResidents residents, CacheBudget& cache_budget, uint64_t max_staged_bytes)
     : vault_(vault),
       member_(member),
       peers_(member.network(), member.view(), member.changed()),
       arrivals_log_(arrivals_log),
       residents_(std::move(residents)),
-      cache_budget_(cache_budget) {
+      cache_budget_(cache_budget),
+      staging_disk_(vault, member.name(), max_staged_bytes) {
   route(member.network().router());
   spawn("closing gangs", close_finished_gangs());
+  spawn("tending staged pages", tend_staged_pages());
 }
 
 void Service::route(net::Router& router) {
@@ -80,7 +82,7 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(std::make_shared<DedupSession>(
-          terms, vault_, member_, peers_, arrivals_log_, cache_budget_));
+          terms, vault_, member_, peers_, arrivals_log_, cache_budget_, staging_disk_));
       spawn("joining a gang", [this, entry]() -> Task<> {
         const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;
@@ -91,6 +93,10 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
   }
   const std::shared_ptr<Entry> entry = entries_.at(gang);
   if (!entry->started) co_await started_.until([&] { return entry->started; });
+  if (entry->session->gang().is_staging()) {
+    const auto access = member_.permissions().last(gang);
+    if (access && !access->gang().is_staging()) entry->session->note_adoption(access->gang());
+  }
   co_return entry->session;
 }
 
@@ -142,6 +148,8 @@ void Service::list_logs(proto::LastWork& into) const {
   for (const auto& log : vault_.logs()) {
     const bool is_open = std::ranges::count(view.gangs(), log->gang(), &proto::Gang::id) != 0;
     if (!is_open && view.cap_bits_per_second() != 0) continue;
+    // A staging keeps no host from being switched off.
+    if (staging_disk_.owns(*log) || member_.is_staging(log->gang())) continue;
     const auto entry = entries_.find(log->gang());
     const replication::Writer* writer =
         entry != entries_.end() ? entry->second->session->idle_writer_of(*log) : nullptr;
@@ -154,6 +162,28 @@ void Service::list_logs(proto::LastWork& into) const {
       listed.add_whole_on(member_.name());
     if (!is_settled) continue;
     for (const std::string& mirror : writer->whole_mirrors()) listed.add_whole_on(mirror);
+  }
+}
+
+Task<> Service::free_a_full_disk() {
+  return staging_disk_.give_way(
+      [this](const auto& log) { return !member_.is_staging(log.gang()); });
+}
+
+// A restarted daemon lists its staged pages at once, so that their drain need not wait for that.
+Task<> Service::tend_staged_pages() {
+  constexpr Duration kLookInDrain = 50ms;
+  constexpr Duration kLookOtherwise = 1s;
+  for (;;) {
+    co_await member_.changed().until([&] { return !member_.view().gangs().empty(); });
+    const auto gangs = member_.view().gangs();
+    for (const proto::Gang& gang : gangs) {
+      if (!entries_.contains(gang.id()) && staging_disk_.has_logs_of(gang.id()))
+        co_await try_await(session(gang.id()));
+    }
+    const auto error = co_await try_await(free_a_full_disk());
+    const bool is_pressing = !error && member_.is_in_drain() && !staging_disk_.logs().empty();
+    co_await sleep(is_pressing ? kLookInDrain : kLookOtherwise);
   }
 }
 

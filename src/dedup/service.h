@@ -11,7 +11,8 @@ class Service {
   using ListResidents = std::function<Residents()>;
 
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-          ListResidents residents, CacheBudget& cache_budget);
+          ListResidents residents, CacheBudget& cache_budget,
+          uint64_t max_staged_bytes = UINT64_MAX);
 
   // Throws as rack::Member::gang() does, unless the gang is open.
   Task<std::shared_ptr<DedupSession>> session(std::string gang);
@@ -20,6 +21,9 @@ class Service {
                        vault::Frame::Label label);
   // Those that may be of open gangs.
   void list_logs(proto::LastWork& into) const;
+
+  StagingDisk& staging_disk() { return staging_disk_; }
+  Task<> free_a_full_disk();  // of staged pages
 
  private:
   struct Entry {
@@ -30,6 +34,7 @@ class Service {
   void route(net::Router& router);
   Task<> require_permitted(const proto::Fetch& request, const std::string& caller);
   Task<> close_finished_gangs();
+  Task<> tend_staged_pages();
 
   vault::Vault& vault_;
   rack::Member& member_;
@@ -37,6 +42,7 @@ class Service {
   ArrivalsLog arrivals_log_;
   const ListResidents residents_;
   CacheBudget& cache_budget_;
+  StagingDisk staging_disk_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
   CondVar started_;
 };

@@ -45,6 +45,8 @@ void DestinationMove::route(net::Router& router) {
     });
   };
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
+    if (const auto take = call.connection->state<transfer::OfferTaker>())
+      co_return co_await take(offer);
     const auto arriving = move_of<ArrivingPages>(call);
     const auto begun = call.connection->state<std::weak_ptr<DestinationMove>>().lock();
     co_return co_await (begun ? begun->accept(offer) : arriving->accept(offer));

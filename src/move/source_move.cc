@@ -5,6 +5,7 @@
 #include "move/guest_pages.h"
 #include "move/loading.h"
 #include "move/phase.h"
+#include "move/wind_down.h"
 
 namespace gangway::move {
 namespace {
@@ -18,12 +19,8 @@ using proto::MoveRecord;
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
 constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
-// For how long the pages of a move that is ending may stand still. The first outlasts a change of
-// leader and the timeout of a silent lane. A move is redirected because its destination is slow.
-constexpr Duration kAbortPatience = 20s;
+// In place of kAbortPatience. A move is redirected because its destination is slow.
 constexpr Duration kRedirectPatience = 1min;
-// And for this much longer while TCP is retransmitting, as the destination does.
-constexpr Duration kRetransmissionPatience = 45s;
 constexpr Duration kBetweenResumes = 1s;
 
 }  // namespace
@@ -51,7 +48,7 @@ SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_gues
 // ---- The steps
 
 Task<> SourceMove::open() {
-  const proto::Gang gang = co_await host_.member.gang(order_.gang());
+  const proto::Gang gang = co_await host_.member.gang_of_drain(order_.gang());
   const auto record = co_await ask_to_open(order_);
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
@@ -351,20 +348,10 @@ Task<> SourceMove::stop_awaiting_destination() {
   if (precopy_->awaits_destination()) connection_->abandon_calls("it was redirected");
 }
 
-// However a move ends, a page that is on its way must arrive first, or it would have to cross the
-// core again. Returns whether all have.
 Task<bool> SourceMove::let_pages_arrive(Duration patience) {
   if (!pages_) co_return true;
-  pacer_->set_urgency(AskGrant::CATCHING_UP);  // other moves may be waiting for those pages
-  proto::MoveProgress progress;
-  progress.set_id(order_.id());
-  progress.set_is_winding_down(true);
-  host_.member.tell_progress(progress);
-  const auto sent_at = [this] {
-    const Duration more = connection_->has_unacknowledged() ? kRetransmissionPatience : 0s;
-    return std::min(now(), pacer_->granted_at() + more);
-  };
-  co_return co_await pages_->stop_sending(patience, sent_at);
+  co_return co_await move::let_pages_arrive(host_.member, order_.id(), *pages_, *connection_,
+                                            *pacer_, patience);
 }
 
 // If the successor is not opened, this move is aborted as any other.

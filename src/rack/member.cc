@@ -335,6 +335,26 @@ Task<proto::Gang> Member::gang(std::string id) {
   co_return (co_await permissions_.get(id))->gang();
 }
 
+Task<proto::Gang> Member::gang_of_drain(std::string id) {
+  proto::Gang terms = co_await gang(id);
+  const auto is_adopted = [](const auto& access) { return !access.gang().is_staging(); };
+  for (const Time deadline = now() + network_.failure_timeout(); terms.is_staging();) {
+    if (now() >= deadline) throw Error(Error::kConflict, "no drain has adopted staging {:.64}", id);
+    terms = (co_await permissions_.get(id, is_adopted))->gang();
+    if (terms.is_staging()) co_await sleep(50ms);  // the ledger answers from a cache
+  }
+  co_return terms;
+}
+
+bool Member::is_in_drain() const {
+  return !std::ranges::all_of(view_.gangs(), &proto::Gang::is_staging);
+}
+
+bool Member::is_staging(const std::string& gang) const {
+  const auto found = std::ranges::find(view_.gangs(), gang, &proto::Gang::id);
+  return found != view_.gangs().end() && found->is_staging();
+}
+
 net::ConnectionPtr Member::leader() const {
   return connection_ && connection_->is_open() ? connection_ : nullptr;
 }

@@ -40,6 +40,11 @@ class Member {
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.
   Task<proto::Gang> gang(std::string id);
+  // The same for a move, which must not get the settings of the staging that its drain has adopted.
+  Task<proto::Gang> gang_of_drain(std::string id);
+  // By the view. A staging does not count, since it may last for days.
+  bool is_in_drain() const;
+  bool is_staging(const std::string& gang) const;
 
   net::ConnectionPtr leader() const;                 // null if there is none just now
   void require_leader(const net::Call& call) const;  // throws Error::kDenied

@@ -152,11 +152,58 @@ class CacheKeeper : public PageKeeper {
   vault::PageMap map_;
 };
 
+class StagingKeeper : public PageKeeper {
+ public:
+  explicit StagingKeeper(dedup::DedupSession& session)
+      : store_(session.store()), log_(session.staging_log()) {}
+
+  Task<bool> wait_for_room(Priority /*priority*/) override {
+    if (log_->is_removed()) throw Error(Error::kNoRoom, "its destination's disk has filled up");
+    const bool waits = !log_->has_capacity();
+    co_await log_->wait_for_capacity();
+    co_return waits;
+  }
+  Task<bool> give_way_to_recoveries() override { co_return false; }
+
+  // What a guest of this host has is stored too, since it may be gone by the drain.
+  Presence find(page::Fingerprint fingerprint, bool& /*saw_failure*/) override {
+    if (store_.staged().find(fingerprint)) return Presence::kToCopy;
+    return store_.find(fingerprint).is_fast ? Presence::kToStore : Presence::kAbsent;
+  }
+  std::vector<Location> find_stored(
+      const dedup::VerifiedPages& pages,
+      std::span<const page::Fingerprint> fingerprints) const override {
+    std::vector<Location> locations;
+    for (const uint32_t i : pages.which) {
+      if (!locations.emplace_back(store_.staged().find(fingerprints[i]))) return {};
+    }
+    return locations;
+  }
+
+  void prepare(WrittenPages& written) const override {
+    written.staged =
+        dedup::StagedPages::pack(key_, written.label.fingerprints, written.pages.bytes);
+  }
+  void keep(WrittenPages& written, std::span<const Location> /*locations*/) override {
+    for (const auto& frame : written.staged) store_.staged().append(log_, frame);
+  }
+  void note_zero(PageNumber /*page*/) override {}
+
+  bool has(PageNumber /*page*/) const override { return false; }
+  Task<> read(PageNumber /*page*/, MutableBytes /*into*/) const override { co_return; }
+
+ private:
+  dedup::LocalPageStore& store_;
+  const std::shared_ptr<vault::Log> log_;
+  const vault::LogKey key_ = log_->key();
+};
+
 }  // namespace
 
 std::unique_ptr<PageKeeper> make_keeper(Keeping keeping, dedup::DedupSession& session,
                                         const PageSink& sink) {
   if (keeping == Keeping::kImage) return std::make_unique<ImageKeeper>(session, sink);
+  if (keeping == Keeping::kStaged) return std::make_unique<StagingKeeper>(session);
   return std::make_unique<CacheKeeper>(session, sink);
 }
 

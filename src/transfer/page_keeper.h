@@ -14,6 +14,7 @@ struct WrittenPages {
   std::vector<vault::Patch> patches;  // if they are kept as such
   std::optional<vault::Frame> frame;  // for the session's log
   std::optional<dedup::PageCache::Entry> cached;
+  std::vector<dedup::StagedPages::Frame> staged;
 };
 
 // Keeps the pages of one transfer where they outlast the guest's writes. Loop only, except where it
@@ -34,7 +35,8 @@ class PageKeeper {
   virtual std::vector<vault::Location> find_stored(
       const dedup::VerifiedPages& pages, std::span<const page::Fingerprint> fingerprints) const = 0;
 
-  // Makes `frame` and `cached`, as far as they are needed. Any thread, for different pages.
+  // Makes `frame`, `cached` and `staged`, as far as they are needed. Any thread, for different
+  // pages.
   virtual void prepare(WrittenPages& written) const = 0;
   // `locations` are the pages' places in the session's log, if they have a frame or were stored.
   virtual void keep(WrittenPages& written, std::span<const vault::Location> locations) = 0;
@@ -48,8 +50,9 @@ class PageKeeper {
 };
 
 enum class Keeping {
-  kImage,  // every page, in the session's log and on its mirrors
-  kCache,  // those that crossed the core, in the page cache. The log gets only their fingerprints
+  kImage,   // every page, in the session's log and on its mirrors
+  kCache,   // those that crossed the core, in the page cache. The log gets only their fingerprints
+  kStaged,  // every page, in the session's staging log. The other log gets the same as with kCache
 };
 
 // The session must outlive the result.

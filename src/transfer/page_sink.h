@@ -23,6 +23,11 @@ class PageSink {
                      std::span<const page::Hashes> hashes) = 0;
   // Copies what was written before, as the base of deltas. It need not be right. Any thread.
   virtual void read(std::span<const PageNumber> pages, MutableBytes into) const = 0;
+  // As read(), for these pages. A sink without memory gets them from elsewhere first.
+  using Reader = decltype(page::HashedMemory::read);
+  virtual Task<Reader> reader_of(std::span<const PageNumber> /*bases*/) const {
+    co_return std::bind_front(&PageSink::read, this);
+  }
   // Whether its memory has been lost, so that read() gives nothing of use.
   virtual bool has_failed() const { return false; }
 

@@ -34,10 +34,11 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
 
   page::HashedMemory memory{sink.table(), std::bind_front(&PageSink::read, &sink)};
   std::optional<SharedBases> shared_bases = SharedBases();
-  if (reply.body.similar().shared_bases_size() > 0) {
-    validate_reply(memory, offer, which, reply);
+  if (reply.body.has_similar()) validate_reply(memory, offer, which, reply);
+  if (reply.body.similar().shared_bases_size() > 0)
     shared_bases = co_await fetch_shared_bases(destination, reply.body, offer.priority);
-  }
+  if (const auto& own = reply.body.similar().own_bases(); !own.empty())
+    memory.read = co_await sink.reader_of({own.data(), own.data() + own.size()});
 
   // If the sink's memory has been lost, the keeper stands in for it. The replies that are on their
   // way can then still be decoded, and need not cross the core again. The loss may first show while

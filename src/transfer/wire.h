@@ -23,6 +23,9 @@ std::shared_ptr<End> move_of(const net::Call& call) {
   return end;
 }
 
+// The state of a connection whose offers belong to no move.
+using OfferTaker = std::function<Task<proto::Accepted>(const proto::Offer&)>;
+
 void write_runs(std::span<const PageNumber> ascending, Runs& runs);
 std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_t max);
 

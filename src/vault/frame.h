@@ -54,10 +54,11 @@ enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches, kRecord };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
-  kRack,               // from inside the rack, or in a replica of another rack's image
-  kCore,               // across the core
-  kCoreAfterLostHost,  // across the core, in the place of a host that was lost
-  kCoreAfterDamage,    // across the core, because a stored replica was damaged
+  kRack,                  // from inside the rack, or in a replica of another rack's image
+  kCore,                  // across the core
+  kCoreAfterLostHost,     // across the core, in the place of a host that was lost
+  kCoreAfterDamage,       // across the core, because a stored replica was damaged
+  kCoreAfterLostStaging,  // across the core, because a staged page was damaged or erased
 };
 
 // The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks and

@@ -44,6 +44,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> wait_for_capacity(uint64_t extra_bytes = 0);
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
+  size_t queued_bytes() const { return queued_bytes_; }
+  uint64_t file_bytes() const;
   void check_writable() const;  // throws as wait_for_capacity() does
   bool is_refusing() const { return failure_ || sync_failure_; }  // for one of those reasons
   bool is_removed() const { return removed_; }
@@ -68,6 +70,9 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<Frame> read(Extent extent);
   Task<Frame::Contents> unpack(Extent extent, Priority priority);
   Task<Buffer> read_unchecked(Extent extent);
+  // As the last, for ascending extents, with one read for those that lie end to end. It does not
+  // throw for a frame that is missing or damaged.
+  Task<std::vector<Buffer>> read_many(std::vector<Extent> extents, Priority priority);
   // Searches the whole file, and shows each frame to `visit`, in no certain order. It outwaits a
   // disk that hangs, so a caller that cannot wait needs Disk::unless_hung().
   Task<> list(std::function<void(Extent, const Frame::Label&)> visit);

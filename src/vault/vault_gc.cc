@@ -27,8 +27,9 @@ Task<> VaultGc::collect(std::shared_ptr<Log> log, std::vector<proto::Image> imag
   collected_[name] = std::move(trimmed);
 }
 
-bool VaultGc::has_uncollected_logs() const {
+bool VaultGc::has_uncollected_logs(const std::function<bool(const std::string&)>& except) const {
   return std::ranges::any_of(vault_.logs(), [&](const auto& log) {
+    if (except && except(log->gang())) return false;
     const auto found = collected_.find({log->gang(), log->id()});
     return found == collected_.end() || found->second.frames_put != log->frames_put();
   });

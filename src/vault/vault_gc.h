@@ -4,8 +4,8 @@
 
 namespace gangway::vault {
 
-// Frees the space that no image needs. No other code deletes from the vault. It never touches the
-// logs of an open gang. Loop only.
+// Frees the space that no image needs. No other code deletes from the vault, but for staged pages.
+// It never touches the logs of an open gang. Loop only.
 class VaultGc {
  public:
   explicit VaultGc(Vault& vault) : vault_(vault) {}
@@ -14,8 +14,8 @@ class VaultGc {
   // must have finished before the images were listed. Throws if the disk refuses.
   Task<> collect(std::shared_ptr<Log> log, std::vector<proto::Image> images);
   // Whether some log has not been through collect() since it last got a frame, as when its gang is
-  // still open.
-  bool has_uncollected_logs() const;
+  // still open. It leaves out the gangs that `except` accepts.
+  bool has_uncollected_logs(const std::function<bool(const std::string&)>& except = nullptr) const;
 
  private:
   // The state of a log at its last trimming. Frames may come later, from a writer or a repair that

@@ -34,6 +34,7 @@ MemoryLedger::MemoryLedger(net::Router& router) {
   route(&MemoryLedger::check_in);
   route(&MemoryLedger::assignments);
   route(&MemoryLedger::gang_access);
+  route(&MemoryLedger::staging_access);
   route(&MemoryLedger::vault_key);
   route(&MemoryLedger::elect_leader);
 }
@@ -128,8 +129,23 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
       if (guests.contains(move.guest()))
         ledger::permit_fetches(guests.at(move.guest()).definition(), move, request.gang(), host);
     }
+    for (const auto& [guest_name, guest] : staged) {
+      if (guest.destination() != name) continue;
+      host.set_is_destination(true);
+      host.add_dedup_domains(guest.dedup_domain());
+    }
     if (name != caller.name) host.set_ticket_key(ticket_key(request.gang(), name));
   }
+  return reply;
+}
+
+proto::StagingAccess MemoryLedger::staging_access(const proto::CheckStaging& request,
+                                                  const Identity& /*caller*/) {
+  proto::StagingAccess reply;
+  *reply.mutable_gang() = gangs.at(request.gang());
+  *reply.mutable_guest() = staged.at(request.guest());
+  *reply.mutable_destination() = hosts.at(reply.guest().destination());
+  reply.set_ticket_key(ticket_key(request.gang(), reply.guest().destination()));
   return reply;
 }
 

@@ -26,10 +26,11 @@ class MemoryLedger {
   std::map<std::string, proto::HoldsRecord> holds;  // likewise
   bool stores_holds = true;
   std::set<std::string> open_gangs;
-  std::set<std::string> cordoned;            // hosts
-  std::map<std::string, proto::Gang> gangs;  // the terms of those
-  std::set<std::string> denied_keys;         // to these hosts
-  std::set<std::string> unheard;             // hosts whose calls about guests fail
+  std::set<std::string> cordoned;                    // hosts
+  std::map<std::string, proto::Gang> gangs;          // the terms of those
+  std::map<std::string, proto::StagedGuest> staged;  // by guest, in any open gang
+  std::set<std::string> denied_keys;                 // to these hosts
+  std::set<std::string> unheard;                     // hosts whose calls about guests fail
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;
@@ -44,6 +45,8 @@ class MemoryLedger {
   proto::HostAssignments assignments(const proto::ListAssignments& request,
                                      const net::Identity& caller);
   proto::GangAccess gang_access(const proto::CheckGang& request, const net::Identity& caller);
+  proto::StagingAccess staging_access(const proto::CheckStaging& request,
+                                      const net::Identity& caller);
   proto::VaultKey vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
   proto::Leader elect_leader(const proto::ElectLeader& request, const net::Identity& caller);
 

@@ -100,7 +100,8 @@ Task<> VaultReconciler::follow_assignments() {
 Task<> VaultReconciler::poll() {
   for (Time polled = now();;) {
     co_await sleep(kOpenGangPollInterval);
-    if (gc_.has_uncollected_logs() || now() >= polled + kIdlePollInterval) {
+    const auto is_staging = std::bind_front(&rack::Member::is_staging, &member_);
+    if (gc_.has_uncollected_logs(is_staging) || now() >= polled + kIdlePollInterval) {
       polled = now();
       wake();
     }
@@ -116,7 +117,9 @@ Task<> VaultReconciler::reconcile() {
   if (verify_all) verify_all_ = false;
 
   repairer_.take_assignments(assignments, verify_all);
-  const auto is_open = [&](const auto& log) { return has(assignments.open_gangs(), log->gang()); };
+  const auto is_open = [&](const auto& log) {
+    return has(assignments.open_gangs(), log->gang()) && !member_.is_staging(log->gang());
+  };
   scrubber_.set_images(repairer_.held(), std::ranges::any_of(logs, is_open));
   // Garbage goes first, since a repair may need its space.
   const auto gc_failure = co_await try_await(collect_garbage(logs, assignments));

@@ -40,7 +40,7 @@ bool HealthMonitor::Resource::is_suspect() const { return waited > kSuspectAfter
 Task<> HealthMonitor::stay_audible() {
   const Duration interval = member_.network().failure_timeout() / 8;
   for (Time last_sent = now();;) {
-    co_await member_.changed().until([&] { return !member_.view().gangs().empty(); });
+    co_await member_.changed().until([&] { return member_.is_in_drain(); });
     const Time began = now();
     co_await sleep(interval);
     const bool is_behind =
@@ -53,11 +53,10 @@ Task<> HealthMonitor::stay_audible() {
 
 Task<> HealthMonitor::tell_core_wait() {
   for (proto::CoreWait told;;) {
-    co_await member_.changed().until(
-        [&] { return !member_.view().gangs().empty() || told.us() > 0; });
+    co_await member_.changed().until([&] { return member_.is_in_drain() || told.us() > 0; });
     const Duration wait =
         co_await resources_.at(proto::SLOW_CORES).gauge->wait_on_waking(kLookEvery);
-    const bool matters = wait >= kShortOfCores && !member_.view().gangs().empty();
+    const bool matters = wait >= kShortOfCores && member_.is_in_drain();
     if (!matters && told.us() == 0) continue;
     told.set_us(matters ? to_microseconds(std::min<Duration>(wait, 1s)) : 0);
     member_.core_wait = told.us() * 1us;
@@ -71,12 +70,12 @@ Task<> HealthMonitor::run() {
   const proto::RackView& view = member_.view();
   for (;; co_await sleep(kLookEvery)) {
     // Without a cap, the leader is new and has not heard of the drains yet.
-    if (view.gangs().empty() && view.cap_bits_per_second() != 0) {
+    if (!member_.is_in_drain() && view.cap_bits_per_second() != 0) {
       verdict_ = {};
       for (auto& [name, resource] : resources_) resource.waited = 0s;
       member_.set_slowness(proto::NOT_SLOW);
     }
-    if (view.gangs().empty()) {
+    if (!member_.is_in_drain()) {
       co_await member_.changed().wait();
       continue;
     }
@@ -189,7 +188,7 @@ Task<double> HealthMonitor::ask_neighbours(proto::Slowness name, Gauge::Hosts ne
 Task<proto::Probed> HealthMonitor::answer(const proto::Probe& request) {
   const auto resource = resources_.find(request.resource());
   const proto::RackView::Host* neighbour = member_.find_host(request.neighbour());
-  if (resource == resources_.end() || neighbour == nullptr || member_.view().gangs().empty()) {
+  if (resource == resources_.end() || neighbour == nullptr || !member_.is_in_drain()) {
     throw Error(Error::kConflict, "that probe cannot be run now");
   }
   // In a rack that is overloaded as a whole, probes would only add to the load. They are not needed

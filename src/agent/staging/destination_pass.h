@@ -1,0 +1,27 @@
+#pragma once
+
+#include "dedup/staging_disk.h"
+#include "transfer/page_receiver.h"
+
+namespace gangway::agent {
+
+// The destination's end of one pass over a guest. It takes offers as a move does, but has no
+// instance: the pages go only to this host's disk. Loop only.
+class DestinationPass {
+ public:
+  DestinationPass(std::shared_ptr<dedup::DedupSession> session, dedup::StagingDisk& disk,
+                  const proto::StagedGuest& guest, size_t pages, net::ConnectionPtr source);
+
+  // Throws Error::kNoRoom if its pages may not fit.
+  Task<proto::Accepted> accept(const proto::Offer& offer);
+  Task<> sync() { return log_->sync(); }
+  void stop() { receiver_.stop(); }
+
+ private:
+  dedup::StagingDisk& disk_;
+  const std::shared_ptr<vault::Log> log_;
+  const std::unique_ptr<transfer::PageSink> sink_;
+  transfer::PageReceiver receiver_;
+};
+
+}  // namespace gangway::agent

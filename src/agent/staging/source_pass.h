@@ -1,0 +1,39 @@
+#pragma once
+
+#include "agent/staging/still_pages.h"
+#include "move/host.h"
+#include "rack/pacer.h"
+
+namespace gangway::agent {
+
+// The source's end of one pass over a guest. It offers each page that stands still, once. Loop
+// only.
+class SourcePass {
+ public:
+  SourcePass(move::Host& host, proto::MoveOrder order) : host_(host), order_(std::move(order)) {}
+
+  // Returns once no page is on its way. `local_guest` is null if the guest does not run here.
+  Task<proto::StagePass> run(std::shared_ptr<guest::LocalGuest> local_guest);
+  void stop();
+  const proto::MoveOrder& order() const { return order_; }
+
+ private:
+  Task<> stage(std::shared_ptr<guest::LocalGuest> local_guest);
+  Task<> connect(const proto::StagingAccess& access, std::unique_ptr<StillPages> source);
+  Task<> send();
+  Task<Duration> tell_progress();
+  void check_not_stopped() const;
+
+  move::Host& host_;
+  proto::MoveOrder order_;
+  net::ConnectionPtr connection_;
+  std::shared_ptr<rack::Pacer> pacer_;
+  std::shared_ptr<transfer::PageSender> sender_;
+  const StillPages* source_ = nullptr;  // the sender's
+  bool is_stopped_ = false;
+  bool is_other_guest_ = false;
+  bool has_offered_all_ = false;
+  CondVar stopping_;
+};
+
+}  // namespace gangway::agent

@@ -29,6 +29,7 @@ void History::record(const Drain& drain) {
     if (entries_.size() == kMaxDrains) entries_.pop_front();
     entry = entries_.insert(entries_.end(), {drain.id()});
   }
+  if (entry->kind != drain.kind()) *entry = {.drain = drain.id(), .kind = drain.kind()};
   if (drain.elapsed_seconds() < entry->last_seconds + entry->step_seconds) return;
   entry->last_seconds = drain.elapsed_seconds();
 

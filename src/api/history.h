@@ -20,6 +20,7 @@ class History {
  private:
   struct Entry {
     std::string drain;
+    proto::DrainRecord::Kind kind{};  // it changes when a drain adopts a staging
     UplinkHistory history;
     double step_seconds = 0;  // the least time between points
     double last_seconds = 0;

@@ -183,10 +183,36 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   }
 }
 
+void add_staging(Metrics& metrics, const Drain& drain) {
+  const auto add = [&](const std::string& name, const char* help, double value, Labels more = {}) {
+    more["drain"] = drain.id();
+    metrics.add("gangway_staging_" + name, help, value, more);
+  };
+  const Staged& staged = drain.staged();
+  add("ready", "Whether the staging's latest round has ended.", staged.ready());
+  for (const auto& [state, count] :
+       {std::pair("staged", staged.staged_guests()),
+        std::pair("unstaged", staged.guests() - staged.staged_guests())}) {
+    add("guests", "The staging's guests, by state.", count, {{"state", state}});
+  }
+  add("memory_bytes", "The guests' memory that is staged.", staged.memory_bytes());
+  add("sent_bytes_total", "Bytes sent by the staging.", staged.pages().wire_bytes());
+  add("expiry_timestamp_seconds", "When its pages are erased, unless a drain has adopted them.",
+      staged.expires_unix_ms() / 1e3);
+}
+
 // The open drains, the latest, and those that ended after it began, so that their last values are
 // scraped too. Of an older drain, only the pauses, if a source may have told of one since.
-void add_drains(Metrics& metrics, const DrainList& list, const control::Records& records) {
+void add_drains(Metrics& metrics, const DrainList& all, const control::Records& records) {
   constexpr Duration kKeptFor = 5min;
+  DrainList list;
+  for (const Drain& drain : all.drains()) {
+    if (drain.kind() != proto::DrainRecord::STAGE_PAGES) {
+      *list.add_drains() = drain;
+    } else if (drain.state() != proto::DrainRecord::FINISHED) {
+      add_staging(metrics, drain);
+    }
+  }
   for (const Drain& drain : list.drains()) {
     const Drain& latest = *list.drains().rbegin();
     const bool overlaps =

@@ -121,10 +121,17 @@ void Service::add_drain_routes() {
                                   [this](auto in, auto&) { return drains_.plan_drain(in); });
   // Starts a drain, or finds the one that is emptying the same places.
   routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
-  // Lists the drains.
+  // Says what a staging would send where, and changes nothing.
+  routes_.add<StageRequest, Plan>("POST /v1/staging-plans",
+                                  [this](auto in, auto&) { return stagings_.plan(in); });
+  // Starts a staging, or brings one up to date. The routes of drains watch and control it.
+  routes_.add<StageRequest, Drain>("POST /v1/stagings",
+                                   pass_to(stagings_, &control::StagingApi::start));
+  // Lists the drains and the stagings.
   routes_.add<Empty, DrainList>("GET /v1/drains",
                                 [this](auto, auto&) { return drains_.confirmed_list(); });
-  // Gives a drain's progress, as soon as it has finished or after wait_ms.
+  // Gives a drain's progress, as soon as it has finished or after wait_ms; a staging's as soon as
+  // it is ready.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return drains_.watch_drain(in); });
   // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.

@@ -7,6 +7,7 @@
 #include "control/requests/drain_api.h"
 #include "control/requests/guest_api.h"
 #include "control/requests/roll_api.h"
+#include "control/requests/staging_api.h"
 #include "ledger/server/election.h"
 #include "net/network.h"
 
@@ -33,6 +34,7 @@ class Service {
 
   control::Coordinator& coordinator_;
   control::DrainApi drains_{coordinator_};
+  control::StagingApi stagings_{coordinator_};
   control::RollApi rolls_{coordinator_};
   control::DomainApi domains_{coordinator_};
   control::GuestApi guests_{coordinator_};

@@ -72,9 +72,16 @@ uint64_t parse_bit_rate(std::string_view text) {
 }
 
 Duration parse_duration(std::string_view text) {
-  return Duration(static_cast<int64_t>(
-      parse(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}},
-            "a time such as 300ms, 20s or 1h30m", /*max_terms=*/3)));
+  return Duration(
+      static_cast<int64_t>(parse(text,
+                                 {{"us", 1e3},
+                                  {"ms", 1e6},
+                                  {"s", 1e9},
+                                  {"m", 60e9},
+                                  {"min", 60e9},
+                                  {"h", 3600e9},
+                                  {"d", 86400e9}},
+                                 "a time such as 300ms, 20s or 1h30m", /*max_terms=*/3)));
 }
 
 std::string format_bytes(double bytes) { return format_decimal(bytes, "B"); }

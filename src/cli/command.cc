@@ -133,6 +133,7 @@ int run_command_line(int argc, char** argv) {
       ->type_name("TIME");
   app.add_flag("--json", invocation.json, "Print JSON");
   add_drain_commands(app, invocation);
+  add_stage_command(app, invocation);
   add_roll_commands(app, invocation);
   add_status_commands(app, invocation);
   add_doctor_command(app, invocation);

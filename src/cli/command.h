@@ -51,6 +51,7 @@ CLI::Option* add_value(CLI::App* command, const char* name, const char* kind, au
 
 // Each is in the file of its name in commands/.
 void add_drain_commands(CLI::App& app, Invocation& invocation);
+void add_stage_command(CLI::App& app, Invocation& invocation);
 void add_roll_commands(CLI::App& app, Invocation& invocation);
 void add_place_commands(CLI::App& app, Invocation& invocation);
 void add_vm_commands(CLI::App& app, Invocation& invocation);

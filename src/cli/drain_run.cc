@@ -24,7 +24,29 @@ void dry_run(Invocation& invocation, const api::DrainRequest& request, const Rep
   invocation.status = status_of(plan);
 }
 
+// CLI11 ends the list after `--to` one word early if PLACE would otherwise be empty.
+void refuse_ambiguous_places(const CLI::App* command, CLI::Option* places, const CLI::Option* to) {
+  places->each([=](const std::string&) {
+    const std::vector<CLI::Option*>& order = command->parse_order();  // an entry for each word
+    const auto first = std::ranges::find(order, places);
+    if (first - order.begin() < 2 || first[-1] != to || first[-2] != to) return;
+    throw Error(Error::kInvalid,
+                "it is unclear which of the names after `--to` are to be emptied; put those first, "
+                "as in `gangway {} PLACE... --to RACK...`",
+                command->get_name());
+  });
+}
+
 }  // namespace
+
+void add_place_options(CLI::App* command, std::vector<std::string>& places,
+                       std::vector<std::string>& to) {
+  auto* first = command->add_option("PLACE", places, "The racks or hosts to empty")->required();
+  refuse_ambiguous_places(
+      command, first,
+      add_value(command, "--to", "RACK", to,
+                "The racks that may take the guests (default: any); give it after PLACE"));
+}
 
 void add_limit_options(CLI::App* command, DrainOptions& options) {
   add_value(command, "--cap", "RATE", options.cap,
@@ -122,10 +144,7 @@ ExitStatus status_of(const api::Plan& plan) {
 }
 
 void see_through(Invocation& invocation, api::Drain drain, const ReportFile& report) {
-  const Progress progress = invocation.json              ? Progress::kNone
-                            : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen
-                                                         : Progress::kLines;
-  drain = watch(invocation.client(), drain, progress);
+  drain = watch(invocation.client(), drain, progress_for(invocation.json));
   if (report) {
     const api::Report latest = fetch_report(invocation.client(), drain.id());
     report.write(latest);

@@ -28,6 +28,8 @@ struct DrainOptions {
 
 void add_limit_options(CLI::App* command, DrainOptions& options);  // those that a roll has too
 void add_drain_options(CLI::App* command, DrainOptions& options);  // all of them
+void add_place_options(CLI::App* command, std::vector<std::string>& places,
+                       std::vector<std::string>& to);
 
 double finite_cores(double cores);  // or it throws
 api::DrainRequest request_for(const DrainOptions& options);

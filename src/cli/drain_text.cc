@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "cli/staging_text.h"
 #include "cli/text.h"
 
 namespace gangway::cli {
@@ -38,7 +39,12 @@ std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t max) {
   return uplinks;
 }
 
-std::string describe_moves(const api::MoveTotals& moves) {
+std::string describe_moves(const api::Drain& drain) {
+  if (const api::Staged& staged = drain.staged(); is_staging(drain)) {
+    return fmt::format("{}/{} staged, {} under way", staged.staged_guests(), staged.guests(),
+                       staged.staging_guests());
+  }
+  const api::MoveTotals& moves = drain.moves();
   std::string text =
       fmt::format("{}/{} moved, {} moving", moves.committed(), moves.guests(), moves.moving());
   if (moves.redirected() > 0) text += fmt::format(", {} redirected", moves.redirected());
@@ -123,8 +129,8 @@ std::string task_of(const api::Drain& drain) {
   if (drain.kind() == DrainRecord::RETURN_GUESTS) return "returning guests to " + places(drain);
   if (drain.kind() == DrainRecord::MOVE_GUESTS)
     return fmt::format("moving {} to {}", places(drain), joined(drain.to()));
-  return fmt::format("emptying {}{}{}", places(drain), drain.to().empty() ? "" : " into ",
-                     joined(drain.to()));
+  return fmt::format("{} {}{}{}", is_staging(drain) ? "staging" : "emptying", places(drain),
+                     drain.to().empty() ? "" : " into ", joined(drain.to()));
 }
 
 std::string verdict(const api::Drain& drain) {
@@ -171,6 +177,8 @@ std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggle
 }
 
 std::string state_of(const api::Drain& drain) {
+  if (is_staged(drain)) return "staged";
+  if (drain.staged().expired()) return "expired";
   if (drain.moves().lost() > 0 && drain.result() == DrainRecord::DRAINED)
     return fmt::format("drained, {} down", drain.moves().lost());
   return absl::AsciiStrToLower(drain.state() == DrainRecord::FINISHED
@@ -179,34 +187,41 @@ std::string state_of(const api::Drain& drain) {
 }
 
 std::string headline(const api::Drain& drain) {
+  if (is_staging(drain)) {
+    return fmt::format("Staging {}: {}, cap {}\n", drain.id(), places(drain),
+                       format_bit_rate(drain.cap_bits_per_second()));
+  }
   return fmt::format("Drain {}: {}, cap {}, pauses up to {}\n", drain.id(), task_of(drain),
                      format_bit_rate(drain.cap_bits_per_second()),
                      format_duration(drain.max_pause_us() * 1us));
 }
 
 std::string progress_line(const api::Drain& drain) {
-  std::string text =
-      fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), describe_moves(drain.moves()));
+  std::string text = fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), describe_moves(drain));
   for (const api::Uplink& uplink : busiest_uplinks(drain, 1)) {
     text += fmt::format("; {} at {} of its cap", uplink.rack(), percent(uplink.share_of_cap(), 1));
   }
   if (const std::string slow = slow_hosts(drain, /*with_recovered=*/false); !slow.empty()) {
     text += "; slow: " + slow;
   }
+  if (is_staging(drain)) return fmt::format("{}; {}\n", text, outlook(drain));
   return fmt::format("{}; {} saved; {}\n", text, format_bytes(saved_bytes(drain.savings())),
                      outlook(drain));
 }
 
 std::string progress_screen(const api::Drain& drain) {
   Columns gauges;
-  gauges.add({"guests", bar(drain.moves().committed(), drain.moves().guests(), 24),
-              describe_moves(drain.moves())});
+  gauges.add({"guests",
+              is_staging(drain) ? bar(drain.staged().staged_guests(), drain.staged().guests(), 24)
+                                : bar(drain.moves().committed(), drain.moves().guests(), 24),
+              describe_moves(drain)});
   for (const api::Uplink& uplink : busiest_uplinks(drain, kMaxUplinksShown)) {
     const bool leaving = uplink.bytes_out() >= uplink.bytes_in();
     gauges.add({uplink.rack() + (leaving ? " out" : " in"), bar(uplink.share_of_cap(), 1, 24),
                 fmt::format("{}, cap {}", format_bit_rate(rate_of(uplink)),
                             format_bit_rate(uplink.cap_bits_per_second()))});
   }
+  if (is_staging(drain)) return fmt::format("\n{}\n  {}\n", gauges.text("  "), outlook(drain));
   Columns stragglers;
   for (const api::Straggler& guest : drain.stragglers()) {
     const bool moving = !guest.destination().empty();
@@ -225,6 +240,7 @@ std::string progress_screen(const api::Drain& drain) {
 }
 
 std::string describe_outcome(const api::Drain& drain) {
+  if (is_staging(drain)) return describe_staging(drain);
   const api::MoveTotals& moves = drain.moves();
   std::string text =
       fmt::format("\nMoved {} of {} in {}.\n", moves.committed(), counted(moves.guests(), "guest"),
@@ -239,6 +255,7 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("It WILL MISS its deadline, {}.\n", deadline_of(drain));
   }
   if (moves.committed() > 0) text += describe_savings(drain.savings());
+  if (drain.has_staged()) text += describe_adopted(drain.staged());
   if (moves.committed() > 0 || drain.pause().max_ms() > 0)
     text += fmt::format("Pauses: {}.\n", pauses(drain.pause()));
   if (moves.pauses_over_limit() > 0) {
@@ -322,9 +339,12 @@ std::string describe_drains(const api::DrainList& list) {
   for (const api::Drain& drain : list.drains()) {
     const bool is_plain = drain.kind() == DrainRecord::EMPTY_PLACES || drain.trial();
     columns.add({drain.id(), is_plain ? places(drain) : task_of(drain), state_of(drain),
-                 fmt::format("{}/{}", drain.moves().committed(), drain.moves().guests()),
+                 is_staging(drain)
+                     ? "-"
+                     : fmt::format("{}/{}", drain.moves().committed(), drain.moves().guests()),
                  format_bit_rate(drain.cap_bits_per_second()), local_time(drain.started_unix_ms()),
-                 drain.started_by(), seconds(drain.elapsed_seconds())});
+                 drain.started_by(),
+                 seconds(is_staging(drain) ? drain.staged().seconds() : drain.elapsed_seconds())});
   }
   for (const std::string& id : list.unreadable())
     columns.add({id, "-", "unreadable", "-", "-", "-", "-", "-"});

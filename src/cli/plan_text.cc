@@ -39,6 +39,12 @@ std::string describe_plan(const api::Plan& plan) {
       format_bytes(plan.memory_bytes()), percent(plan.zero_bytes(), plan.memory_bytes()),
       percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
       seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
+  if (!plan.staging().empty()) {
+    text +=
+        fmt::format("Staging {} has {} that is still good: {} of the memory that is not zero.\n",
+                    plan.staging(), format_bytes(plan.staged_bytes()),
+                    percent(plan.staged_bytes(), plan.memory_bytes() - plan.zero_bytes()));
+  }
   if (plan.similarity_bytes() > 0) {
     text += fmt::format(
         "That counts on similar pages to save {}, which they do if the cap is the limit.\n",

@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "cli/drain_text.h"
+#include "cli/staging_text.h"
 #include "cli/text.h"
 
 namespace gangway::cli {
@@ -51,8 +52,8 @@ std::string describe_report(const api::Report& report) {
       "{}Started by {} at {}.\n{}\n{}{}{}{}", headline(report.drain()), report.drain().started_by(),
       local_time(report.drain().started_unix_ms()),
       report.drain().reason().empty() ? "" : "Reason: " + report.drain().reason() + "\n",
-      moves.text(), report.restarts().empty() ? "" : "\n", restarts.text(),
-      describe_outcome(report.drain()));
+      is_staging(report.drain()) ? "" : moves.text(), report.restarts().empty() ? "" : "\n",
+      restarts.text(), describe_outcome(report.drain()));
 }
 
 }  // namespace gangway::cli

@@ -8,6 +8,7 @@
 
 #include "base/names.h"
 #include "cli/drain_text.h"
+#include "cli/staging_text.h"
 #include "cli/text.h"
 
 namespace gangway::cli {
@@ -37,15 +38,20 @@ class Screen {
 
 }  // namespace
 
+Progress progress_for(bool json) {
+  return json ? Progress::kNone : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen : Progress::kLines;
+}
+
 api::Drain watch(Client& client, api::Drain drain, Progress progress) {
   asio::signal_set interrupt(loop(), SIGINT);
-  interrupt.async_wait([id = drain.id()](const boost::system::error_code& cancelled, int signal) {
+  interrupt.async_wait([id = drain.id(), what = is_staging(drain) ? "staging" : "drain"](
+                           const boost::system::error_code& cancelled, int signal) {
     if (cancelled) return;
     fmt::print(stderr,
-               "\nDetached. The drain goes on.\n"
+               "\nDetached. The {1} goes on.\n"
                "  To watch it:   gangway drains watch {0}\n"
                "  To cancel it:  gangway drains cancel {0}\n",
-               id);
+               id, what);
     std::_Exit(128 + signal);
   });
 
@@ -58,7 +64,9 @@ api::Drain watch(Client& client, api::Drain drain, Progress progress) {
     };
   }
   if (progress != Progress::kNone) fmt::print("{}", printable(headline(drain)));
-  while (drain.state() != proto::DrainRecord::FINISHED) {
+  const auto kind = drain.kind();
+  while (drain.state() != proto::DrainRecord::FINISHED && drain.kind() == kind &&
+         !is_staged(drain)) {
     if (progress == Progress::kScreen) screen.draw(progress_screen(drain));
     if (progress == Progress::kLines) fmt::print("{}", printable(progress_line(drain)));
     std::fflush(stdout);

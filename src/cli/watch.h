@@ -14,5 +14,6 @@ enum class Progress {
 // unreachable coordinator without limit. Ctrl-C ends the program, with a message that the drain
 // continues.
 api::Drain watch(Client& client, api::Drain drain, Progress progress);
+Progress progress_for(bool json);  // and for what standard output is
 
 }  // namespace gangway::cli

@@ -22,7 +22,7 @@ constexpr size_t kMaxReconcileRequests = 4096;
 bool same(const RackSpec& a, const RackSpec& b) {
   const auto same_id = [](const auto& x, const auto& y) { return x.id() == y.id(); };
   const auto same_gang = [](const proto::Gang& x, const proto::Gang& y) {
-    return x.id() == y.id() && x.cpu_cores() == y.cpu_cores();
+    return x.id() == y.id() && x.cpu_cores() == y.cpu_cores() && x.is_staging() == y.is_staging();
   };
   return a.cap == b.cap && a.reserve == b.reserve && a.cordoned == b.cordoned &&
          a.senders == b.senders && std::ranges::equal(a.gangs, b.gangs, same_gang) &&
@@ -153,7 +153,8 @@ Task<> RackLinks::keep_in_sync(std::string rack, etcd::Revision leader,
     if (dropped()) break;
     absorb(rack, sync_request, report);
     link.asked = sent;
-    const bool busy = !sync_request.gangs().empty() || !report.hosts_complete() ||
+    const bool busy = !link.gangs.empty() || !sync_request.orders().empty() ||
+                      !link.started.empty() || !report.hosts_complete() ||
                       link.heard_hosts.size() < records_.hosts_in(rack).size();
     co_await link.changed.until([&] { return dropped() || link.dirty; },
                                 sent + (busy ? kBusyInterval : kIdleInterval));
@@ -185,7 +186,9 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
                        const proto::RackReport& report) {
   Link& link = links_[rack];
   Names gangs;
-  for (const auto& gang : sent.gangs()) gangs.insert(gang.id());
+  link.stagings.clear();
+  for (const auto& gang : sent.gangs())
+    (gang.is_staging() ? link.stagings : gangs).insert(gang.id());
   if (!link.reachable || link.gangs != gangs || link.cap != sent.cap_bits_per_second()) {
     term_.wake();
   }
@@ -203,6 +206,8 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
     if (left >= 0 && left <= 1 && std::isfinite(move.uplink_wait_seconds()))
       link.started[move.id()] = move;
   }
+
+  for (const proto::StagePass& pass : report.staged()) ended_passes_[pass.id()] = pass;
 
   const bool was_complete = std::exchange(link.hosts_complete, report.hosts_complete());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
@@ -296,6 +301,17 @@ bool RackLinks::expects(const std::string& rack, const std::string& gang, uint64
   return known.reachable && known.cap <= cap && known.gangs.contains(gang);
 }
 
+bool RackLinks::expects_staging(const std::string& rack, const std::string& gang,
+                                uint64_t cap) const {
+  const Link& known = link(rack);
+  return known.reachable && known.cap <= cap && known.stagings.contains(gang);
+}
+
+const proto::StagePass* RackLinks::ended_pass(uint64_t order) const {
+  const auto found = ended_passes_.find(order);
+  return found == ended_passes_.end() ? nullptr : &found->second;
+}
+
 const proto::MoveProgress* RackLinks::progress(const std::string& rack, uint64_t move) const {
   const auto found = link(rack).started.find(move);
   return found == link(rack).started.end() ? nullptr : &found->second;
@@ -309,6 +325,14 @@ api::Uplink RackLinks::uplink(const std::string& rack) const {
   known.meter.add_totals(uplink);
   if (known.reachable) known.meter.add_rates(uplink);
   return uplink;
+}
+
+api::Uplink RackLinks::uplink_since(const api::Uplink& earlier) const {
+  api::Uplink since = uplink(earlier.rack());
+  since.set_bytes_out(since.bytes_out() - earlier.bytes_out());
+  since.set_bytes_in(since.bytes_in() - earlier.bytes_in());
+  since.set_idle_seconds(since.idle_seconds() - earlier.idle_seconds());
+  return since;
 }
 
 }  // namespace gangway::control

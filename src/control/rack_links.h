@@ -19,6 +19,8 @@ struct RackSpec {
   Names senders;  // these three as in proto::SyncRack
   Names cordoned;
   double unordered_bytes = 0;
+
+  void lower_cap(uint64_t most) { cap = cap == 0 ? most : std::min(cap, most); }
 };
 
 // The coordinator's connections to all racks' leaders. It sends each leader its RackSpec, and keeps
@@ -76,11 +78,16 @@ class RackLinks {
   Names silent() const;  // the racks that have a leader, and have been given up on
   // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
+  bool expects_staging(const std::string& rack, const std::string& gang, uint64_t cap) const;
   // Null if it has not started.
   const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;
+  // The result of a pass, if that has come since the last forget_ended_passes(); or null.
+  const proto::StagePass* ended_pass(uint64_t order) const;
+  void forget_ended_passes() { ended_passes_.clear(); }
   // When it last lost a host or a leader.
   Time last_failure_at(const std::string& rack) const { return link(rack).failed_at; }
   api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
+  api::Uplink uplink_since(const api::Uplink& earlier) const;
 
   // Waits briefly for a report that was asked for after this call.
   Task<> refresh(std::string rack);
@@ -133,7 +140,7 @@ class RackLinks {
     bool dirty = false;  // in either of those
     CondVar changed;
 
-    Names gangs;  // these two as last acknowledged
+    Names gangs, stagings;  // these and the cap as last acknowledged
     uint64_t cap = 0;
     absl::flat_hash_map<uint64_t, proto::MoveProgress> started;
     std::vector<proto::HostHealth> heard_hosts;
@@ -160,6 +167,7 @@ class RackLinks {
   net::Network& network_;
   std::map<std::string, Link> links_;
   absl::flat_hash_map<std::string, Health> hosts_;
+  absl::flat_hash_map<uint64_t, proto::StagePass> ended_passes_;
   Names changed_;
   Names new_inventories_;
   Time last_step_ = now();

@@ -5,6 +5,7 @@
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
 #include "control/requests/accepted_store.h"
+#include "control/staging/record.h"
 
 namespace gangway::control {
 namespace {
@@ -145,9 +146,21 @@ void Reconciler::step_drains(const Changes& changes) {
   }
 }
 
+void Reconciler::step_stagings(std::map<std::string, RackSpec>& specs) {
+  for (const std::string& id : cluster.records.open_stagings()) {
+    if (stagers_.contains(id)) continue;
+    stagers_[id] =
+        std::make_shared<Stager>(cluster, id, [this, id] { return other_drains_and_stagings(id); });
+  }
+  for (const auto& [id, stager] : stagers_) stager->step(specs);
+  std::erase_if(stagers_, [](const auto& entry) { return entry.second->is_over(); });
+  cluster.racks.forget_ended_passes();
+}
+
 void Reconciler::sync_racks() {
   std::map<std::string, RackSpec> specs;
   for (const auto& [id, drain] : drains_) drain->add_specs(specs);
+  step_stagings(specs);
   for (const auto& [place, stored] : cluster.ledger.places.all()) {
     const std::string& rack = cluster.records.rack_of(place);
     if (stored.record.cordoned() && !rack.empty()) specs[rack].cordoned.insert(place);
@@ -205,6 +218,23 @@ OtherDrains Reconciler::other_drains(const std::string& drain) const {
   return others;
 }
 
+OtherDrains Reconciler::other_drains_and_stagings(const std::string& staging) const {
+  OtherDrains others = other_drains(staging);
+  for (const std::string& id : cluster.records.open_stagings()) {
+    for (const proto::StagedGuest& staged : record_of(id).staging().guests()) {
+      const proto::GuestRecord* guest = cluster.records.guest(staged.guest());
+      if (id != staging && guest != nullptr && guest->owner() == staged.source())
+        others.memory[staged.destination()] += staged.memory_bytes();
+    }
+  }
+  return others;
+}
+
+void Reconciler::hand_over_staging(proto::DrainRecord& adopting) const {
+  if (const auto& stager = value_at(stagers_, adopting.gang().id()))
+    stager->hand_over(*adopting.mutable_staging());
+}
+
 std::string Reconciler::drain_of(const std::string& guest) const {
   for (const auto& [id, drain] : drains_) {
     if (drain->includes(guest)) return id;
@@ -233,6 +263,8 @@ const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const 
 
 api::Drain Reconciler::progress(const std::string& drain, const SafetyEvidence& evidence) const {
   const proto::DrainRecord& record = record_of(drain);
+  if (cluster.records.open_stagings().contains(drain) && stagers_.contains(drain))
+    return stagers_.at(drain)->progress();
   const auto& known = value_at(drains_, drain);
   api::Drain progress = record.state() == proto::DrainRecord::FINISHED
                             ? final_progress(cluster, record, evidence)

@@ -7,6 +7,7 @@
 #include "control/drain/drain.h"
 #include "control/drain/safety.h"
 #include "control/reserves.h"
+#include "control/staging/stager.h"
 
 namespace gangway::control {
 
@@ -32,7 +33,10 @@ class Reconciler {
   Task<Semaphore::Permit> await_turn();
   Time last_withdrawal = Time::min();  // an uncordon, or the cancellation of a drain
   OtherDrains other_drains(const std::string& drain) const;
-  std::string drain_of(const std::string& guest) const;  // the open one, or nothing
+  // A staging reserves no memory against a drain, but two stagings do not count on the same.
+  OtherDrains other_drains_and_stagings(const std::string& staging) const;
+  void hand_over_staging(proto::DrainRecord& adopting) const;  // see Stager::hand_over()
+  std::string drain_of(const std::string& guest) const;        // the open one, or nothing
   Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long
   bool has_taken_up(const std::string& drain) const;
   // These two throw Error::kNotFound.
@@ -42,6 +46,7 @@ class Reconciler {
  private:
   void step(Changes changes);
   void step_drains(const Changes& changes);
+  void step_stagings(std::map<std::string, RackSpec>& specs);
   void sync_racks();
   void publish_silent_racks();
   void tidy_up();
@@ -50,7 +55,8 @@ class Reconciler {
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
-  std::deque<std::string> unexamined_;                    // hosts that have changed
+  std::map<std::string, std::shared_ptr<Stager>> stagers_;
+  std::deque<std::string> unexamined_;  // hosts that have changed
   std::optional<Reserves> reserves_;
   Time reserves_made_;
   Semaphore one_change_;

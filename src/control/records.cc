@@ -8,6 +8,7 @@
 #include "control/settings.h"
 #include "ledger/rules/huge_pages.h"
 #include "ledger/rules/routes.h"
+#include "ledger/rules/staging.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
@@ -118,7 +119,9 @@ void Records::observe_others() {
   });
   ledger.drains.observe([this](const std::string& name, const auto*, const auto* after) {
     open_drains_.erase(name);
-    if (after && after->state() != proto::DrainRecord::FINISHED) open_drains_.insert(name);
+    open_stagings_.erase(name);
+    if (after && after->state() != proto::DrainRecord::FINISHED)
+      (ledger::is_staging(*after) ? open_stagings_ : open_drains_).insert(name);
     note([](Changes& changes) { changes.drains = true; });
   });
   const auto sets = [this](bool Changes::* flag) {

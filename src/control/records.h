@@ -92,6 +92,7 @@ class Records {
   bool evicts(const proto::DrainRecord& drain, std::string_view guest, std::string_view host) const;
 
   const Names& open_drains() const { return open_drains_; }
+  const Names& open_stagings() const { return open_stagings_; }     // they are not among those
   const proto::DrainRecord* drain_of(std::string_view host) const;  // the open one that empties it
   const proto::PlaceRecord& place(
       std::string_view name) const;            // empty if absent, strict if unreadable
@@ -140,6 +141,7 @@ class Records {
   std::map<std::string, Names, std::less<>> racks_;
   absl::node_hash_map<std::string, std::string> rack_of_;
   Names open_drains_;
+  Names open_stagings_;
   Names moving_;
   Names uncommitted_;
   std::map<std::string, Listed, std::less<>> listed_;

@@ -25,10 +25,31 @@ void avoid_failed_hosts(Problem& problem, int number) {
   std::ranges::sort(mover.avoid);
 }
 
-Placement solve(const Problem& problem) {
-  const Assignment packed = search_preferred_first(problem);
-  return schedule(problem, leave_headroom(problem, spread(problem, packed)));
+Assignment assign(const Problem& problem) {
+  return leave_headroom(problem, spread(problem, search_preferred_first(problem)));
 }
+
+// Staged guests keep their places, unless that leaves others without one.
+Assignment assign_around_staged(const Problem& problem) {
+  Assignment staged = keep_staged(problem);
+  const auto left_out = [](const Assignment& each) { return std::ranges::count(each, kNowhere); };
+  if (left_out(staged) == std::ssize(staged)) return assign(problem);
+  if (left_out(staged) == 0) return staged;
+  Problem pinned = problem;
+  for (size_t mover = 0; mover < staged.size(); ++mover) {
+    if (staged[mover] == kNowhere) continue;
+    std::vector<int>& avoid = pinned.movers[mover].avoid = {};
+    for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+      if (host != staged[mover]) avoid.push_back(host);
+    }
+  }
+  Assignment around = assign(pinned);
+  if (left_out(around) == 0) return around;
+  Assignment plain = assign(problem);
+  return left_out(plain) < left_out(around) ? plain : around;
+}
+
+Placement solve(const Problem& problem) { return schedule(problem, assign_around_staged(problem)); }
 
 }  // namespace
 

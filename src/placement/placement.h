@@ -2,6 +2,7 @@
 // problem always gets the same answer. journal/placement.md has the reasoning and the measurements.
 //
 //   place.cc     keeps guests from the hosts that have failed them, and takes the next steps
+//   staged.cc    keeps guests where their pages have been staged
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack
 //   headroom.cc  relieves hosts that would be nearly full, or short of cores
@@ -91,6 +92,8 @@ struct Problem {
     uint32_t vcpus = 0;
     bool needs_own_rack = false;  // among the movers of its group
     PagePools huge;               // a part of its memory
+    int staged_rack = kNowhere;   // its pages are staged there
+    int staged_host = kNowhere;   // likewise, unless that host takes no guests now
   };
 
   std::vector<Rack> racks;  // sources and destinations
@@ -123,6 +126,7 @@ Placement place(const Problem& problem);
 
 // The steps of place(). An Assignment has each mover's host, or kNowhere.
 using Assignment = std::vector<int>;
+Assignment keep_staged(const Problem& problem);
 Assignment search(const Problem& problem);
 Assignment search_preferred_first(const Problem& problem);
 Assignment spread(const Problem& problem, const Assignment& packed);

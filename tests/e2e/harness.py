@@ -158,6 +158,9 @@ class Lab:
     def drain(self, *arguments):
         assert self.start_drain(*arguments).wait(300) == 0
 
+    def stage(self, *arguments, status=0):
+        return json.loads(self.gangway("stage", *arguments, "--json", status=status).stdout)
+
     def vms(self):
         return {vm["name"]: vm for vm in json.loads(self.gangway("vm", "list", "--json").stdout)}
 

@@ -55,6 +55,14 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     assert len(call("POST /v1/plans", request)["moves"]) == 2
     assert len(call("POST /v1/checkups", {"places": ["r01"]})["hosts"]) == 5
     call("POST /v1/trials", {"hosts": ["r01-h01", "r02-h01"]}, status=409)
+    assert len(call("POST /v1/staging-plans", {"places": ["r01"]})["moves"]) == 2
+    staging = call("POST /v1/stagings", {"places": ["r01"]})["id"]
+    wait_for(
+        lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=staging)["staged"]["ready"]
+    )
+    scrape = Api(lab, "lab", coordinator_address(lab)).send("GET /metrics").body
+    subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
+    assert b'state="staged"} 2\n' in scrape and b"gangway_drain_" not in scrape  # or alerts fire
     drain = call("POST /v1/drains", request)["id"]
     wait_for(
         lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=drain)["safe_to_switch_off"]

@@ -61,6 +61,17 @@ def test_the_page_follows_a_drain(lab):
         assert page.get_log("browser") == []
 
 
+def test_the_page_shows_a_staging(lab):
+    lab.up(scenario(vms(count=2)))
+    lab.stage("r01")
+    with open_page(lab) as page:
+        text = lambda name: page.find_element("id", name).get_attribute("textContent")
+        wait_for(lambda: text("title") == "Staging of r01")
+        assert text("verdict").startswith("No guest has moved") and "2 of 2" in text("figures")
+        lab.gangway("drains", "cancel")
+        wait_for(lambda: text("verdict") == "Erased: cancelled")
+
+
 @needs_root
 def test_the_page_shows_a_roll_the_guests_that_stayed_and_the_events(lab):
     fleet = Fleet(lab)

@@ -240,6 +240,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
     progress.set_id(id);
     progress.set_is_winding_down(winding_down);
   }
+  report.mutable_staged()->Swap(&rack.ended_passes);
   report.set_bytes_out(rack.bytes_out);
   report.set_bytes_in(rack.bytes_in);
   return report;
@@ -265,7 +266,13 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     if (guest.unfinished()) guest.clear_samples();
   }
   surveys_until_hashed -= surveys_until_hashed > 0;
+  absl::flat_hash_set<placement::Sample> staged;
+  for (const auto& [guest, host] : staged_on) {
+    if (!request.has_staged_gang() || !has(rack.hosts, host)) continue;
+    for (const placement::Sample sample : samples_of(guest)) staged.insert(sample * kMaxParts);
+  }
   for (const placement::Sample sample : request.wanted()) {
+    if (staged.contains(sample - sample % kMaxParts)) reply.add_staged(sample);
     if (held_in(rack).contains(sample / kMaxParts)) reply.add_held(sample);
   }
   return reply;
@@ -287,7 +294,8 @@ void SimulatedRacks::admit(Rack& rack) {
       rack.tried.insert(order.id());
       rack.running[order.id()] = order.destination_rack();
       spawn("moving", [this, &rack, order]() -> Task<> {
-        co_await try_await(move(rack, order));
+        Task<> work = order.stage() ? stage(rack, order) : move(rack, order);
+        co_await try_await(std::move(work));
         rack.running.erase(order.id());
         admit(rack);
       });
@@ -371,6 +379,33 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   stats.mutable_stats()->set_rounds(1);
   stats.mutable_stats()->mutable_pages()->set_zero(1);
   co_await awake(order.source()).ledger->send_stats(stats);
+}
+
+Task<> SimulatedRacks::stage(Rack& from, proto::MoveOrder order) {
+  const auto& gangs = racks_.at(order.destination_rack()).sync_request.gangs();
+  unexpected_ += std::ranges::count(gangs, order.gang(), &proto::Gang::id) == 0;
+  const auto is_listed = [&] {
+    return std::ranges::count(from.sync_request.orders(), order.id(), &proto::MoveOrder::id) > 0;
+  };
+  proto::StagePass pass;
+  pass.set_id(order.id());
+  if (!co_await try_await(
+          awake(order.source()).ledger->check_staging(order.gang(), order.guest()))) {
+    ++passes_;
+    while (hold_passes && is_listed()) co_await sleep(kSlice);
+    --passes_;
+    pass.mutable_pages()->set_wire_bytes(1);
+    pass.set_outcome(is_listed() ? proto::StagePass::DONE : proto::StagePass::STOPPED);
+  }
+  if (auto& next = next_passes[order.guest()]; !next.empty()) {
+    pass.set_outcome(next.back());
+    next.pop_back();
+  }
+  if (pass.outcome() == proto::StagePass::DONE) {
+    pass.set_staged_pages(memory_[order.guest()] / kPageSize);
+    staged_on[order.guest()] = order.destination();
+  }
+  *from.ended_passes.Add() = pass;
 }
 
 Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {

@@ -72,7 +72,11 @@ class SimulatedRacks {
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
   bool only_moves_change_domains = false;  // and start_domain(); then reports cost far less
   std::vector<proto::MoveOrder> held_orders;
-  std::set<std::string> with_writable_disk;  // guests
+  bool hold_passes = false;  // they run until they are stopped
+  std::map<std::string, std::vector<proto::StagePass::Outcome>>
+      next_passes;                               // by guest, from the back
+  std::map<std::string, std::string> staged_on;  // by guest
+  std::set<std::string> with_writable_disk;      // guests
 
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).sync_request.cap_bits_per_second();
@@ -85,6 +89,7 @@ class SimulatedRacks {
     const auto& gangs = racks_.at(rack).sync_request.gangs();
     return gangs.empty() ? 0 : gangs[0].cpu_cores();
   }
+  size_t passes() const { return passes_; }  // that are running
   size_t moving() const { return moving_; }
   size_t max_moving() const { return max_moving_; }
   size_t tallies() const { return tallies_; }
@@ -116,6 +121,7 @@ class SimulatedRacks {
     int health_version = 1;
     std::map<uint64_t, std::string> running;  // each move's destination rack
     std::set<uint64_t> tried;
+    google::protobuf::RepeatedPtrField<proto::StagePass> ended_passes;
     Time out_free, in_free;
     uint64_t bytes_out = 0, bytes_in = 0;
   };
@@ -133,6 +139,7 @@ class SimulatedRacks {
   Task<> settle(std::string host);
   void admit(Rack& rack);
   Task<> move(Rack& from, proto::MoveOrder order);
+  Task<> stage(Rack& from, proto::MoveOrder order);
   Task<> transfer(Rack& from, Rack& to, proto::MoveOrder order);
   Task<> reconcile(std::string host, std::string guest);
   Task<std::optional<proto::GuestRecord>> change(std::string host, std::string guest,
@@ -144,6 +151,7 @@ class SimulatedRacks {
   std::map<std::string, Host> hosts_;
   std::map<std::string, Rack> racks_;
   absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
+  size_t passes_ = 0;
   size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, sources_in_tally_ = 0, unexpected_ = 0;
 };
 

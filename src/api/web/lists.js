@@ -30,6 +30,7 @@ export function drawStayed(drain) {
     ...rows(drain.stranded, 'stranded'),
     ...rows(drain.refusals, 'stayed'),
     ...rows(drain.gone, 'gone'),
+    ...rows(drain.kind === 'STAGE_PAGES' ? drain.staged.shortfalls : [], 'not staged'),
     ...drain.shut_down.map(guest => [guest, '', 'shut down', 'it could not move']),
   ]);
 }

@@ -6,7 +6,7 @@ import {byId, bytes, count, element, rate, share, time} from './parts.js';
 
 const MOST_ROWS = 200;
 const MOST_SLOW_HOSTS = 5;
-const TASKS = {MOVE_GUESTS: 'Move of', RETURN_GUESTS: 'Return to'};
+const TASKS = {MOVE_GUESTS: 'Move of', RETURN_GUESTS: 'Return to', STAGE_PAGES: 'Staging of'};
 const TONES = {committed: 'entering', moving: 'leaving', waiting: 'idle', aborted: 'bad', refused: 'bad'};
 
 let report = null;  // of the drain on show
@@ -19,7 +19,10 @@ async function get(path) {
   return body;
 }
 
-const stateOf = drain => (drain.state === 'FINISHED' ? drain.result : drain.state).toLowerCase();
+const isStaging = drain => drain.kind === 'STAGE_PAGES';
+const stateOf = drain =>
+    isStaging(drain) && drain.staged.ready ? 'staged' : drain.staged?.expired ? 'expired' :
+    (drain.state === 'FINISHED' ? drain.result : drain.state).toLowerCase();
 
 function drawHealth(status) {
   const item = (good, text) => element('li', good ? 'entering' : 'bad', text);
@@ -57,6 +60,12 @@ function drawChoice(drains, chosen) {
 function drawVerdict(drain) {
   const finished = drain.state === 'FINISHED';
   const verdict = byId('verdict');
+  if (isStaging(drain) && (finished || drain.staged.ready)) {
+    verdict.className = 'idle';
+    verdict.textContent = finished ? `Erased: ${stateOf(drain)}` :
+        `No guest has moved. Kept until ${new Date(drain.staged.expires_unix_ms).toLocaleString()}`;
+    return;
+  }
   if (finished && drain.kind !== 'EMPTY_PLACES') {
     const arrived = drain.result === 'DRAINED' && drain.gone.length + drain.moves.lost === 0;
     verdict.className = arrived ? 'idle' : 'bad';
@@ -79,7 +88,7 @@ function withdrawVerdict() {
 }
 
 function drawSummary(drain) {
-  const {moves, savings} = drain;
+  const {moves, savings, staged} = drain;
   const finished = drain.state === 'FINISHED';
   const slow = drain.slow_hosts.map(host => `${host.name} (${host.slow}${host.recovered ? ', for a while' : ''})`);
   byId('title').textContent = `${TASKS[drain.kind] ?? (finished ? 'Drain of' : 'Draining')} ${drain.places.join(', ')}`;
@@ -90,14 +99,23 @@ function drawSummary(drain) {
 
   drawVerdict(drain);
 
-  [moves.committed, moves.moving, moves.refused].forEach((guests, i) => {
-    byId('progress').children[i].style.width = share(guests, moves.guests);
+  const [all, ...parts] = isStaging(drain) ?
+      [staged.guests, staged.staged_guests, staged.staging_guests, staged.shortfalls.length] :
+      [moves.guests, moves.committed, moves.moving, moves.refused];
+  parts.forEach((guests, i) => {
+    byId('progress').children[i].style.width = share(guests, all);
   });
-  const figures = {
+  const figures = isStaging(drain) ? {
+    'Guests staged': `${count(staged.staged_guests)} of ${count(staged.guests)}`,
+    'Time': time(staged.seconds),
+    'Crossed the core': `${bytes(staged.pages.wire_bytes)} for ${bytes(staged.memory_bytes)}`,
+    'Keeps changing': bytes(staged.changing_bytes),
+  } : {
     'Guests moved': `${count(moves.committed)} of ${count(moves.guests)}`,
     'Moving': count(moves.moving),
     'Time': time(drain.elapsed_seconds),
     'Crossed the core': `${bytes(savings.wire_bytes)} for ${bytes(savings.memory_bytes)}`,
+    ...(staged && {'Staged before': bytes(staged.pages.wire_bytes)}),
     'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
     'Redirected': count(moves.redirected),
     'Aborts': count(moves.aborted),
@@ -136,7 +154,9 @@ function drawMoves() {
 // As the commands choose: an open drain before one that has ended, and a trial last of all.
 function latestOf(drains) {
   const real = drains.filter(drain => !drain.trial);
-  return real.findLast(drain => drain.state !== 'FINISHED') ?? real.at(-1) ?? drains.at(-1);
+  const open = real.filter(drain => drain.state !== 'FINISHED');
+  const moves = drain => !isStaging(drain);
+  return open.findLast(moves) ?? open.at(-1) ?? real.findLast(moves) ?? drains.at(-1);
 }
 
 async function refresh() {
@@ -146,7 +166,7 @@ async function refresh() {
   document.body.className = chosen ? '' : 'no-drain';
   drawHealth(status);
   drawChoice(drains, chosen);
-  drawMap(status, chosen);
+  drawMap(status, chosen && isStaging(chosen) ? undefined : chosen);
   drawRoll(rolls);
   drawStayed(chosen);
   drawEvents(events);

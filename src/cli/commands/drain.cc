@@ -3,6 +3,7 @@
 #include "base/names.h"
 #include "cli/drain_run.h"
 #include "cli/drain_text.h"
+#include "cli/staging_text.h"
 #include "cli/watch.h"
 
 namespace gangway::cli {
@@ -28,7 +29,8 @@ void start(Invocation& invocation, const Options& options) {
 // a move of chosen guests only by its id.
 enum class Among { kAll, kDrainsOfPlaces };
 
-// The drain that was named; or else the only open one; or else, if none is open, the latest.
+// The drain that was named; or else the only open one; or else, if none is open, the latest. An
+// open staging counts only if no drain is open.
 api::Drain choose(Client& client, const Options& options, Among among) {
   if (!options.id.empty()) {
     check_name("a drain", options.id);
@@ -41,9 +43,13 @@ api::Drain choose(Client& client, const Options& options, Among among) {
                 "that you mean",
                 list.unreadable(0));
   }
+  const bool has_open_drain = std::ranges::any_of(list.drains(), [](const api::Drain& drain) {
+    return drain.state() != DrainRecord::FINISHED && !is_staging(drain) && !drain.trial();
+  });
   const api::Drain *open = nullptr, *latest = nullptr;
   for (const api::Drain& drain : list.drains()) {
     if (drain.trial()) continue;
+    if (is_staging(drain) && (has_open_drain || drain.state() == DrainRecord::FINISHED)) continue;
     if (among == Among::kDrainsOfPlaces && drain.kind() != DrainRecord::EMPTY_PLACES) continue;
     latest = &drain;
     if (drain.state() == DrainRecord::FINISHED) continue;
@@ -75,6 +81,8 @@ auto update_drain(api::UpdateDrain::Action action) {
       drain = watch(client, drain, Progress::kNone);
       return invocation.show(to_json(drain), describe_outcome(drain));
     }
+    if (is_staging(drain))
+      return invocation.show(to_json(drain), headline(drain) + describe_outcome(drain));
     invocation.show(
         to_json(drain),
         fmt::format("Drain {} is {}, with a cap of {} and {}. Pauses may last {}.", drain.id(),
@@ -120,24 +128,8 @@ void report(Invocation& invocation, const Options& options) {
   invocation.status = status_of(report.drain());
 }
 
-// CLI11 ends the list after `--to` one word early if PLACE would otherwise be empty.
-void refuse_ambiguous_places(const CLI::App* command, CLI::Option* places, const CLI::Option* to) {
-  places->each([=](const std::string&) {
-    const std::vector<CLI::Option*>& order = command->parse_order();  // an entry for each word
-    const auto first = std::ranges::find(order, places);
-    if (first - order.begin() < 2 || first[-1] != to || first[-2] != to) return;
-    throw Error(Error::kInvalid,
-                "it is unclear which of the names after `--to` are to be emptied; put those first, "
-                "as in `gangway drain PLACE... --to RACK...`");
-  });
-}
-
 void add_start_options(CLI::App* command, Options* options) {
-  auto* places =
-      command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
-  auto* to = add_value(command, "--to", "RACK", options->to,
-                       "The racks that may take the guests (default: any); give it after PLACE");
-  refuse_ambiguous_places(command, places, to);
+  add_place_options(command, options->places, options->to);
   add_drain_options(command, *options);
   command->footer(
       "The racks and hosts stay cordoned until `gangway uncordon`. Ctrl-C leaves the\n"
@@ -156,7 +148,7 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
   add_start_options(add(app, "drain", "Move every guest out of racks or hosts", start),
                     options.get());
 
-  CLI::App& drains = add_family(app, "drains", "Watch and control drains");
+  CLI::App& drains = add_family(app, "drains", "Watch and control drains and stagings");
   add(drains, "list", "List the drains, oldest first", list);
   const auto add_for_drain = [&](const char* name, const char* summary, auto action) {
     CLI::App* command = add(drains, name, summary, action);

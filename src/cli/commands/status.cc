@@ -132,6 +132,7 @@ void status(Invocation& invocation, const Options&) {
   }
   columns.add(
       {"Drains", status.open_drains().empty() ? "none open" : joined(status.open_drains())});
+  if (!status.open_stagings().empty()) columns.add({"Stagings", joined(status.open_stagings())});
   invocation.show(to_json(status), columns.text());
 }
 

@@ -160,6 +160,7 @@ Task<> Closer::close() {
                                        : proto::DrainRecord::INCOMPLETE);
   record.set_state(proto::DrainRecord::FINISHED);
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
+  record.clear_staging();    // the summary has its totals
   summary.set_state(record.state());
   summary.set_result(record.result());
   const bool safe = on_hosts.empty() && why_not_safe(cluster_, record, evidence).empty();

@@ -7,6 +7,7 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
   for (const auto& host : cluster.records.sources_of(record)) {
     use_rack(sources.try_emplace(cluster.records.rack_of(host)).first->first);
   }
+  for (const std::string& rack : record.staging().entered()) use_rack(*entered.insert(rack).first);
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));

@@ -2,6 +2,7 @@
 
 #include "control/drain/forecast.h"
 #include "control/drain/planner.h"
+#include "ledger/rules/staging.h"
 
 namespace gangway::control {
 
@@ -33,6 +34,9 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
     const api::PlannedMove& move = step.move;
     const proto::GuestRecord* guest = cluster.records.guest(move.guest());
     if (guest == nullptr || move.destination().empty()) continue;
+    const auto& staged = ledger::staged_guest(request.drain.staging(), move.guest());
+    if (cluster.records.rack_of(staged.destination()) == move.destination_rack())
+      plan.totals.set_staged_bytes(plan.totals.staged_bytes() + survey.staged_bytes(move.guest()));
     load.add(load_of(cluster, request.drain,
                      {.source = move.source(),
                       .destination = move.destination(),
@@ -41,6 +45,8 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
                       .core_bytes = static_cast<double>(move.core_bytes()),
                       .work = step.work}));
   }
+  if (!request.drain.staging().entered().empty())
+    plan.totals.set_staging(request.drain.gang().id());
   plan.totals.set_seconds(std::max(plan.totals.seconds(), load.seconds()));
   for (Plan::Step& step : plan.steps) {
     const proto::GuestSurvey& pause = survey.pause(step.move.guest());

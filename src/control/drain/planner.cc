@@ -5,6 +5,7 @@
 #include "control/drain/routes.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
+#include "ledger/rules/staging.h"
 
 namespace gangway::control {
 namespace {
@@ -237,6 +238,9 @@ class Planner {
                          .tried_rack = racks_.find(waiting.tried_rack),
                          .source_bytes_per_second = speed_of(guest.owner())};
     mover.huge = ledger::huge_pages_of(definition);
+    const std::string& staged = ledger::staged_guest(drain_.staging(), waiting.guest).destination();
+    mover.staged_rack = racks_.find(cluster_.records.rack_of(staged));
+    mover.staged_host = hosts_.find(staged);
     if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
     for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
     for (const auto& host : waiting.failed_hosts) {

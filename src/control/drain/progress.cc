@@ -160,12 +160,8 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
     progress.set_pages_off_rack(progress.pages_off_rack() + pages);
   }
 
-  for (const auto& [rack, at_first] : state.uplinks_at_start) {
-    api::Uplink& uplink = *progress.add_uplinks() = state.cluster.racks.uplink(rack);
-    uplink.set_bytes_out(uplink.bytes_out() - at_first.bytes_out());
-    uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
-    uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
-  }
+  for (const auto& [rack, at_first] : state.uplinks_at_start)
+    *progress.add_uplinks() = state.cluster.racks.uplink_since(at_first);
   for (const auto& [name, host] : state.slow_hosts) {
     if (progress.slow_hosts_size() == kMaxSlowHosts) break;
     api::SlowHost& entry = *progress.add_slow_hosts();

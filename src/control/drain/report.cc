@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/drain/routes.h"
+#include "control/staging/record.h"
 
 namespace gangway::control {
 namespace {
@@ -161,7 +162,8 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_kind(drain.kind());
   for (std::string& subject : subjects_of(drain)) progress.add_places(std::move(subject));
   progress.set_trial(drain.has_trial());
-  *progress.mutable_to() = is_routed(drain) ? drain.targets() : drain.to();
+  *progress.mutable_to() = drain.targets().empty() ? drain.to() : drain.targets();
+  if (drain.has_staging()) *progress.mutable_staged() = summarise_staging(records, drain);
   progress.set_cap_bits_per_second(drain.cap_bits_per_second());
   progress.set_max_pause_us(drain.gang().max_pause_us());
   progress.set_dedup(drain.gang().dedup());

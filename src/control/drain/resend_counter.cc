@@ -50,7 +50,8 @@ bool may_have_lost_record(const DrainState& state, const std::string& rack) {
   const auto& hosts = state.cluster.records.hosts_in(rack);
   // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
   // their page caches if a drain is not announced for a while.
-  return state.is_taken_up_late || state.record.coordinator_term() != state.cluster.term.number() ||
+  return state.is_taken_up_late || state.record.staging().destination_failed() ||
+         state.record.coordinator_term() != state.cluster.term.number() ||
          std::ranges::any_of(hosts, is_still_out) ||
          std::ranges::count_if(hosts, has_been_out) >= state.record.gang().copies();
 }
@@ -87,6 +88,9 @@ std::vector<const proto::MoveRecord*> moves_into(const DrainState& state, const 
 proto::CountResends count_request_for(const DrainState& state, const std::string& rack) {
   Names sources;
   for (const proto::MoveRecord* move : moves_into(state, rack)) sources.insert(move->source());
+  for (const proto::StagedGuest& guest : state.record.staging().guests()) {
+    if (state.cluster.records.rack_of(guest.destination()) == rack) sources.insert(guest.source());
+  }
   proto::CountResends request;
   request.set_gang(state.id());
   for (const std::string& name : sources) {
@@ -112,6 +116,8 @@ bool is_exact(const DrainState& state, const std::string& rack, const proto::Res
   if (!state.cluster.records.what_hides_a_move_of(state.id()).empty()) return false;
   return !may_have_lost_record(state, rack) ||
          (state.cluster.records.unreadable_moves_of(state.id()) == 0 &&
+          !state.record.staging().source_failed() &&
+          state.record.staging().pages().lost_in_flight() == 0 &&
           std::ranges::all_of(moves_into(state, rack), is_known));
 }
 

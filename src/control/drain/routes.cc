@@ -35,6 +35,8 @@ bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
 
 std::vector<std::string> subjects_of(const proto::DrainRecord& drain) {
   if (!is_routed(drain)) return {drain.places().begin(), drain.places().end()};
+  if (drain.has_staging())
+    return {drain.staging().places().begin(), drain.staging().places().end()};
   if (drain.kind() == proto::DrainRecord::RETURN_GUESTS)
     return {drain.targets().begin(), drain.targets().end()};
   std::vector<std::string> guests(std::min(drain.routes_size(), kMaxSubjects));

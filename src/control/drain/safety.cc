@@ -3,6 +3,7 @@
 #include "control/controllers/domain_troubles.h"
 #include "control/requests/accepted_store.h"
 #include "control/roll_call.h"
+#include "ledger/rules/staging.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -176,6 +177,7 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
     }
   }
   if (std::string why = why_former_hosts_are_awaited(records); !why.empty()) return why;
+  if (ledger::is_staging(drain)) return "a staging moves no guest";
   if (drain.has_trial()) return "a trial empties no host";
   if (drain.places().empty()) return "it moves chosen guests, and empties no host";
   const Names hosts = records.hosts_in(drain);

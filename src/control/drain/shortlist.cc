@@ -25,6 +25,7 @@ void Shortlist::choose(const proto::DrainRecord& drain) {
   Names given(drain.prefer().begin(), drain.prefer().end());
   for (const std::string& move : records.moves_of(drain.gang().id()))
     given.insert(records.rack_of(cluster_.ledger.moves.find(move)->destination()));
+  given.insert(drain.staging().entered().begin(), drain.staging().entered().end());
   for (const auto& route : drain.routes())
     given.insert({route.destination(), records.rack_of(route.destination())});
 

@@ -4,6 +4,7 @@
 
 #include "base/pool.h"
 #include "ledger/rules/questions.h"
+#include "ledger/rules/staging.h"
 
 namespace gangway::control {
 namespace {
@@ -28,7 +29,9 @@ constexpr size_t kMaxRacksAsked = 64;
 constexpr double kGuessedNonzero = 0.7;
 constexpr double kGuessedCompressed = 0.5;
 
-void sign_for(const Records& records, const std::string& rack, proto::Survey& request) {
+void sign_for(const Records& records, const proto::DrainRecord& drain, const std::string& rack,
+              proto::Survey& request) {
+  if (!drain.staging().entered().empty()) *request.mutable_staged_gang() = drain.gang();
   ledger::sign_question(request, records.answer_keys(records.hosts_in(rack)));
 }
 
@@ -55,18 +58,30 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, d
   for (const auto& guest : surveyed)
     bits += 8.0 * kPageSize * guest.nonzero_pages() * guest.compressed_share();
   const double seconds = patience * bits / (sources.size() * drain.cap_bits_per_second());
-  co_await finish_hashing(
-      drain,
-      began + kMinHashing + from_seconds(seconds > 0 ? std::min(seconds, kMaxHashingSeconds) : 0),
-      surveyed);
+  const auto is_staged = [&](const std::string& guest) {
+    return ledger::staged_guest(drain.staging(), guest).staged_pages() > 0;
+  };
+  if (std::isinf(patience) || !std::ranges::all_of(guests, is_staged)) {
+    co_await finish_hashing(
+        drain,
+        began + kMinHashing + from_seconds(seconds > 0 ? std::min(seconds, kMaxHashingSeconds) : 0),
+        surveyed);
+  }
   auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
   for (size_t i = 0; i < contents.size(); ++i) {
     contents_[surveyed[i].guest()] = std::make_shared<Content>(std::move(contents[i]));
   }
 
+  TaskGroup questions;
+  questions.start(find_staged(drain, guests));
+  if (std::ranges::any_of(guests, [&](auto& guest) { return knows(guest); }))
+    questions.start(find_held(drain));
+  co_await questions.join();
+}
+
+Task<> Survey::find_held(const proto::DrainRecord& drain) {
   const auto racks = racks_worth_asking(drain);
-  const bool knows_any = std::ranges::any_of(guests, [&](auto& guest) { return knows(guest); });
-  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || !knows_any) co_return;
+  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty()) co_return;
   double bytes = 0;
   for (const auto& [name, content] : contents_) bytes += content->compressed_bytes();
   const double affordable = std::min(drain.cap_bits_per_second() / 8.0 * kAskingSeconds,
@@ -78,12 +93,59 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests, d
   request.set_one_in(sampling_.one_in);
   request.mutable_wanted()->Add(wanted.begin(), wanted.end());
   std::map<std::string, proto::Survey> requests;
-  for (const auto& rack : racks) sign_for(cluster_.records, rack, requests[rack] = request);
+  for (const auto& rack : racks) sign_for(cluster_.records, drain, rack, requests[rack] = request);
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
     held_[rack].insert(reply.held().begin(), reply.held().end());
   };
   co_await cluster_.racks.ask_each<proto::SurveyReply>("looking for samples in the pages", requests,
                                                        kTimeout, note);
+}
+
+// A guest's samples are in the order of their hashes, so its first few stand for all.
+Task<> Survey::find_staged(const proto::DrainRecord& drain,
+                           const std::vector<std::string>& guests) {
+  const size_t for_each = std::max(1.0, kMaxWanted / guests.size());
+  std::map<std::string, std::vector<const proto::StagedGuest*>> by_rack;
+  std::map<std::string, std::set<Sample>> wanted;
+  for (const std::string& name : guests) {
+    const proto::StagedGuest& guest = ledger::staged_guest(drain.staging(), name);
+    const std::string& rack = cluster_.records.rack_of(guest.destination());
+    if (rack.empty() || !contents_.contains(name)) continue;
+    by_rack[rack].push_back(&guest);
+    const std::vector<Sample>& samples = contents_[name]->samples;
+    wanted[rack].insert(samples.begin(), samples.begin() + std::min(for_each, samples.size()));
+  }
+  std::map<std::string, proto::Survey> requests;
+  for (const auto& [rack, samples] : wanted) {
+    requests[rack].set_one_in(sampling_.one_in);
+    requests[rack].mutable_wanted()->Add(samples.begin(), samples.end());
+    sign_for(cluster_.records, drain, rack, requests[rack]);
+  }
+  const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
+    const absl::flat_hash_set<Sample> staged(reply.staged().begin(), reply.staged().end());
+    for (const proto::StagedGuest* guest : by_rack[rack]) note_staged(*guest, for_each, staged);
+  };
+  co_await cluster_.racks.ask_each<proto::SurveyReply>("looking for samples in the staged pages",
+                                                       requests, kTimeout, note);
+}
+
+// A guest that has not been hashed since is taken to be as it was staged.
+void Survey::note_staged(const proto::StagedGuest& guest, size_t asked,
+                         const absl::flat_hash_set<Sample>& staged) {
+  Content content = *contents_[guest.guest()];
+  const std::vector<Sample>& samples = content.samples;
+  auto& held = held_[cluster_.records.rack_of(guest.destination())];
+  double share = 0;
+  for (size_t i = 0; i < samples.size(); ++i) {
+    if (!staged.contains(samples[i % asked])) continue;
+    held.insert(samples[i]);
+    share += 1.0 / samples.size();
+  }
+  if (samples.empty() && !guest.uuid().empty())
+    share = std::min(1.0, guest.staged_pages() * kPageSize / (content.nonzero_bytes + 1));
+  staged_bytes_[guest.guest()] = share * content.nonzero_bytes;
+  content.unsampled_bytes *= 1 - share;
+  contents_[guest.guest()] = std::make_shared<Content>(std::move(content));
 }
 
 // A host hashes only for a moment in each answer, so one that is silent is soon known to be.
@@ -125,7 +187,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
     request.set_cap_bits_per_second(cluster_.records.cap_within(rack, drain.cap_bits_per_second()));
     request.set_verify_full(drain.gang().verify_full() ||
                             !cluster_.ledger.broken_promises.all().empty());
-    sign_for(cluster_.records, rack, request);
+    sign_for(cluster_.records, drain, rack, request);
   }
   std::vector<proto::GuestSurvey> surveyed;
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {

@@ -25,6 +25,8 @@ class Survey {
   //
   // Hosts first hash what their guests have changed. That may take `patience` times as long as
   // those guests would need to cross, and about 15 s at most. Of the rest only the size is known.
+  // Guests that are all staged have their places already, so only an infinite patience waits for
+  // them.
   Task<> take(proto::DrainRecord drain, std::vector<std::string> guests, double patience);
   bool awaits_hashing() const { return awaits_hashing_; }
 
@@ -44,6 +46,8 @@ class Survey {
   const absl::flat_hash_set<Sample>& held(const std::string& rack) const {
     return value_at(held_, rack);
   }
+  // How much of the guest's memory is staged, and still the same.
+  double staged_bytes(const std::string& guest) const { return value_at(staged_bytes_, guest); }
   void note_arrival(const std::string& guest, const std::string& rack);
 
  private:
@@ -52,6 +56,10 @@ class Survey {
                                                  uint32_t one_in, bool continued);
   Task<> finish_hashing(const proto::DrainRecord& drain, Time deadline,
                         std::vector<proto::GuestSurvey>& surveyed);
+  Task<> find_held(const proto::DrainRecord& drain);
+  Task<> find_staged(const proto::DrainRecord& drain, const std::vector<std::string>& guests);
+  void note_staged(const proto::StagedGuest& guest, size_t asked,
+                   const absl::flat_hash_set<Sample>& staged);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t max) const;
 
@@ -63,6 +71,7 @@ class Survey {
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
   absl::flat_hash_map<std::string, proto::GuestSurvey> pauses_;
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
+  absl::flat_hash_map<std::string, double> staged_bytes_;
 };
 
 }  // namespace gangway::control

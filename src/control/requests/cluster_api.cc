@@ -337,6 +337,8 @@ Task<api::Status> ClusterApi::status() {
   for (const auto& [guest, trouble] : find_troubles(reconciler->cluster))
     status.add_unsettled_guests(guest);
   *status.mutable_images() = reconciler->images.health();
+  status.mutable_open_stagings()->Add(records_.open_stagings().begin(),
+                                      records_.open_stagings().end());
   status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());
   co_return status;
 }

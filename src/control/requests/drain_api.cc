@@ -8,6 +8,7 @@
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/reserves.h"
+#include "control/staging/record.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -66,7 +67,7 @@ std::string drain_of_request(const Records& records, const proto::DrainRecord& d
   for (const auto& [name, event] : records.events.all()) {
     if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
         records.ledger.drains.find(event.record.drain()) != nullptr) {
-      if (event.record.subject() != listed(subjects_of(draft)))
+      if (event.record.subject() != listed(subjects_of(draft)) || event.record.kind() == "staging")
         throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
       return event.record.drain();
     }
@@ -139,6 +140,8 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
       drain.mutable_gang()->set_cpu_cores(request.cpu_cores());
       return fmt::format("CPU set to {} cores of each host", request.cpu_cores());
     case api::UpdateDrain::SET_MAX_PAUSE:
+      if (is_staging(drain))
+        throw Error(Error::kInvalid, "a staging pauses no guest; give --max-pause to its drain");
       return raise_max_pause(*drain.mutable_gang(), request.max_pause_us());
     default:
       throw Error(Error::kInvalid,
@@ -256,7 +259,16 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
     id = (same != nullptr ? same : &drain)->gang().id();
     Event event{actor, "drain", listed(subjects_of(drain)), id, describe_start(drain)};
     if (same == nullptr) {
-      ledger_.drains.put(transaction, id, 0, drain);
+      proto::DrainRecord record = drain;
+      etcd::Revision revision = 0;
+      if (adopt_staging(records_, record)) {
+        reconciler->hand_over_staging(record);
+        event.drain = id = record.gang().id();
+        event.request_id = request.request_id();  // its id is the staging's, and not made from that
+        revision = ledger_.drains.revision(id);
+      }
+      cancel_overtaken_stagings(records_, record, transaction);
+      ledger_.drains.put(transaction, id, revision, record);
       return event;
     }
     event.kind = homes.empty() ? "cordon" : "uncordon";
@@ -288,6 +300,8 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
     gang.set_id(drain.gang().id());
     gang.set_secret(drain.gang().secret());
     *drain.mutable_gang() = std::move(gang);
+  } else {
+    adopt_staging(records_, drain);
   }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
@@ -295,9 +309,14 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
 
 Task<api::Drain> DrainApi::watch_drain(api::WatchDrain request) {
   const auto reconciler = coordinator_.reconciler();
-  co_await reconciler->cluster.term.until(
-      [&] { return !records_.open_drains().contains(request.id()); },
-      std::min<Duration>(request.wait_ms() * 1ms, kMaxWatch));
+  const auto is_done = [&] {
+    return records_.open_stagings().contains(request.id())
+               ? reconciler->record_of(request.id()).state() != State::CANCELLING &&
+                     is_ready(reconciler->record_of(request.id()).staging())
+               : !records_.open_drains().contains(request.id());
+  };
+  co_await reconciler->cluster.term.until(is_done,
+                                          std::min<Duration>(request.wait_ms() * 1ms, kMaxWatch));
   co_return co_await confirmed_progress(request.id());
 }
 
@@ -317,12 +336,17 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
     if (!done.empty()) {
       ledger_.drains.put(transaction, request.id(), ledger_.drains.revision(request.id()), drain);
     }
-    return Event{actor, "drain", listed(subjects_of(drain)), request.id(), done};
+    return Event{actor, is_staging(drain) ? "staging" : "drain", listed(subjects_of(drain)),
+                 request.id(), done};
   });
   // A cancellation is reported only when no guest is moving any more.
   const bool cancelling = request.action() == api::UpdateDrain::CANCEL;
   co_await reconciler->cluster.term.until(
-      [&] { return !cancelling || !records_.open_drains().contains(request.id()); }, 5s);
+      [&] {
+        return !cancelling || !(records_.open_drains().contains(request.id()) ||
+                                records_.open_stagings().contains(request.id()));
+      },
+      5s);
   co_return co_await confirmed_progress(request.id());
 }
 

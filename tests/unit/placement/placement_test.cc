@@ -358,5 +358,29 @@ TEST_F(PlacementTest, SparesAHostThatIsShortOfCoresUnlessNoOtherHasRoom) {
   EXPECT_TRUE(solve().unplaced.empty());
 }
 
+TEST_F(PlacementTest, AStagedGuestKeepsItsHostOrElseItsRackBesideNewGuests) {
+  const int source = add_rack(), staged = add_rack(2, 2 * kGuest);
+  add_residents(add_rack(2, 8 * kGuest), 8, kWeb);
+  add_movers(source, 6, kWeb);
+  for (int mover = 0; mover < 3; ++mover) {
+    problem_.movers[mover].staged_rack = staged;
+    problem_.movers[mover].staged_host = 1;
+  }
+  std::vector<int> hosts(6, kNowhere);
+  for (const auto& move : solve().moves) hosts[move.mover] = move.host;
+  EXPECT_EQ(std::vector(hosts.begin(), hosts.begin() + 3), (std::vector{1, 1, 0}));
+  EXPECT_EQ(std::ranges::count(hosts, kNowhere), 0);
+}
+
+TEST_F(PlacementTest, AStagedGuestGivesWayToOneThatFitsNowhereElse) {
+  const int source = add_rack(), staged = add_rack(1, 2 * kGuest);
+  add_rack(1, kGuest);
+  add_movers(source, 1, kWeb);
+  add_movers(source, 1, kWeb, 2 * kGuest);
+  problem_.movers[0].staged_rack = staged;
+  problem_.movers[0].staged_host = 0;
+  EXPECT_TRUE(solve().unplaced.empty());
+}
+
 }  // namespace
 }  // namespace gangway::placement

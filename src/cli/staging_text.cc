@@ -1,0 +1,43 @@
+#include "cli/staging_text.h"
+
+#include "base/units.h"
+#include "cli/drain_text.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+
+std::string describe_staging(const api::Drain& staging) {
+  const api::Staged& staged = staging.staged();
+  if (staging.state() == proto::DrainRecord::FINISHED) {
+    return fmt::format("Staging {} {}, and its pages are erased. It moved no guest.\n",
+                       staging.id(), staged.expired() ? "has expired" : "was cancelled");
+  }
+  std::string text = fmt::format(
+      "\nStaged {} of {} in {}: {} of memory, for which {} crossed the core.\n",
+      staged.staged_guests(), counted(staged.guests(), "guest"), seconds(staged.seconds()),
+      format_bytes(staged.memory_bytes()), format_bytes(staged.pages().wire_bytes()));
+  if (staged.ready() && staged.guests() == 0) text = "\nNo guest there would leave its rack.\n";
+  if (staged.changing_bytes() > 0)
+    text += format_bytes(staged.changing_bytes()) + " keeps changing, and was left out.\n";
+  for (const api::Straggler& guest : staged.shortfalls()) {
+    text += fmt::format("  {} on {} is not staged in full: {}\n",
+                        guest.guest().empty() ? "what runs" : guest.guest(), guest.source(),
+                        guest.reason());
+  }
+  if (!is_staged(staging))
+    return text + fmt::format("Staging {} is {}.\n", staging.id(), state_of(staging));
+  return text +
+         fmt::format("No guest has moved. `gangway drain {}` will use these pages until {}.\n",
+                     joined(staging.places(), " "), local_time(staged.expires_unix_ms()));
+}
+
+std::string describe_adopted(const api::Staged& staged) {
+  std::string text =
+      fmt::format("Staged before that: {} more crossed the core, in {}.\n",
+                  format_bytes(staged.pages().wire_bytes()), seconds(staged.seconds()));
+  if (const uint64_t lost = staged.pages().lost_in_flight(); lost > 0)
+    text += fmt::format("  {} lost in flight, in passes that broke\n", counted(lost, "page"));
+  return text;
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,156 @@
+#include "control/requests/staging_api.h"
+
+#include "control/drain/dry_run.h"
+#include "control/reconciler.h"
+#include "control/requests/drain_request.h"
+#include "control/staging/record.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::DrainRecord;
+
+constexpr Duration kDefaultKeep = 24h;
+constexpr Duration kMaxKeep = 30 * 24h;
+constexpr size_t kMaxGuests = 2500;  // they go into the staging's record
+
+const DrainRecord* same_staging(const Records& records, const api::StageRequest& request) {
+  DrainRecord asked;
+  *asked.mutable_places() = request.places();
+  const std::vector<const DrainRecord*> found = stagings_touching(records, asked);
+  if (found.size() <= 1) return found.empty() ? nullptr : found[0];
+  throw Error(Error::kConflict,
+              "stagings {} and {} each have a part of that, and a drain can use only one; run "
+              "`gangway drains cancel` for the smaller, and repeat this",
+              found[0]->gang().id(), found[1]->gang().id());
+}
+
+// The request of the drain that is to be prepared. What it leaves out is as in the `open` staging.
+api::DrainRequest drain_request_for(const api::StageRequest& request, const DrainRecord& open) {
+  api::DrainRequest drain;
+  *drain.mutable_places() = request.places();
+  drain.mutable_places()->MergeFrom(open.staging().places());
+  *drain.mutable_to() = request.to().empty() ? open.to() : request.to();
+  *drain.mutable_prefer() = request.prefer().empty() ? open.prefer() : request.prefer();
+  drain.set_reason(request.reason().empty() ? open.reason() : request.reason());
+  if (open.has_gang()) drain.set_cap_bits_per_second(open.cap_bits_per_second());
+  if (request.has_cap_bits_per_second())
+    drain.set_cap_bits_per_second(request.cap_bits_per_second());
+  if (open.gang().cpu_cores() > 0) drain.set_cpu_cores(open.gang().cpu_cores());
+  if (request.has_cpu_cores()) drain.set_cpu_cores(request.cpu_cores());
+  drain.set_request_id(request.request_id());
+  return drain;
+}
+
+void check_may_stage(const Records& records, const DrainRecord& drain) {
+  for (const std::string& host : records.hosts_in(drain)) {
+    if (const DrainRecord* open = records.drain_of(host)) {
+      throw Error(Error::kConflict, "drain {} is emptying {} already; leave that out",
+                  open->gang().id(), listed(open->places()));
+    }
+  }
+  if (const size_t guests = records.guests_in(drain).size(); guests > kMaxGuests) {
+    throw Error(Error::kInvalid, "that is {} guests; one staging takes at most {}", guests,
+                kMaxGuests);
+  }
+}
+
+// The record of a new staging, or of the open one as the request changes it.
+DrainRecord draft_staging(const ClusterView& cluster, const api::StageRequest& request) {
+  const Records& records = cluster.records;
+  if (request.has_keep_seconds() &&
+      !(request.keep_seconds() >= 1 && request.keep_seconds() <= to_seconds(kMaxKeep))) {
+    throw Error(Error::kInvalid, "staged pages can be kept for between 1s and 30 days");
+  }
+  const DrainRecord* open = same_staging(records, request);
+  DrainRecord drain = draft_drain(
+      records, cluster.settings,
+      drain_request_for(request, open != nullptr ? *open : DrainRecord::default_instance()));
+  check_may_stage(records, drain);
+
+  DrainRecord record = open != nullptr ? *open : drain;
+  proto::Staging& staging = *record.mutable_staging();
+  if (is_ready(staging) || !std::ranges::equal(staging.places(), drain.places()) ||
+      !std::ranges::equal(record.to(), drain.to())) {
+    staging.set_round(staging.round() + 1);
+    if (staging.round() == staging.ended_round() + 1) staging.set_round_began_unix_ms(unix_ms());
+  }
+  if (open == nullptr) staging.set_keep_seconds(to_seconds(kDefaultKeep));
+  if (request.has_keep_seconds()) staging.set_keep_seconds(request.keep_seconds());
+  staging.set_expires_clock_ms(records.ledger.clock_ms() + 1e3 * staging.keep_seconds());
+  *staging.mutable_places() = drain.places();
+  record.clear_places();
+  record.set_kind(DrainRecord::STAGE_PAGES);
+  *record.mutable_to() = drain.to();
+  *record.mutable_prefer() = drain.prefer();
+  record.set_reason(drain.reason());
+  record.set_cap_bits_per_second(drain.cap_bits_per_second());
+  record.mutable_gang()->set_cpu_cores(drain.gang().cpu_cores());
+  record.mutable_gang()->set_is_staging(true);
+  return record;
+}
+
+// The staging that a request with this id has started or repeated; nothing if there is none.
+std::string staging_of_request(const Records& records, const api::StageRequest& request) {
+  for (const auto& [name, event] : records.events.all()) {
+    if (request.request_id() == 0 || event.record.request_id() != request.request_id()) continue;
+    const DrainRecord& earlier = value_at(records.ledger.drains.all(), event.record.drain()).record;
+    const auto is_its = [&](const auto& place) { return has(earlier.staging().places(), place); };
+    if (std::ranges::all_of(request.places(), is_its) && earlier.has_staging())
+      return event.record.drain();
+    throw Error(Error::kConflict, "that request_id has been used for another request");
+  }
+  return "";
+}
+
+}  // namespace
+
+Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor) {
+  const Time asked = now();
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  LeaderTerm& term = reconciler->cluster.term;
+  const ledger::Ledger& ledger = records_.ledger;
+  const auto permit = co_await reconciler->await_turn();
+  if (reconciler->last_withdrawal > asked)
+    throw Error(Error::kUnknown, "this request may be older than another change; send it again");
+  std::string id;
+  co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    id = staging_of_request(records_, request);
+    if (!id.empty()) return {};
+    DrainRecord record = draft_staging(reconciler->cluster, request);
+    id = record.gang().id();
+    const bool is_new = record.coordinator_term() == 0;
+    if (is_new) {
+      if (ledger.drains.revision(id) != 0 || ledger.retired.revision(id) != 0)
+        throw Error(Error::kConflict, "that request_id has started drain {}", id);
+      record.set_started_by(actor);
+      record.set_started_unix_ms(unix_ms());
+      record.set_started_after(ledger.cache.revision());
+      record.set_coordinator_term(term.number());
+    }
+    ledger.drains.put(transaction, id, ledger.drains.revision(id), record);
+    const std::string text =
+        fmt::format("{}, with a cap of {}{}{}", is_new ? "started" : "repeated",
+                    format_bit_rate(record.cap_bits_per_second()),
+                    record.reason().empty() ? "" : ": ", record.reason());
+    Event event{actor, "staging", listed(record.staging().places()), id, text};
+    event.request_id = request.request_id();
+    return event;
+  });
+  co_return reconciler->progress(id);
+}
+
+Task<api::Plan> StagingApi::plan(api::StageRequest request) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  request.clear_request_id();
+  const DrainRecord staging = draft_staging(reconciler->cluster, request);
+  const std::string& id = staging.gang().id();
+  api::Plan plan = co_await dry_run(reconciler->cluster, as_drain(staging),
+                                    reconciler->other_drains_and_stagings(id), 0);
+  plan.clear_obstacles();  // these concern only the drain
+  plan.clear_shut_down();
+  plan.clear_inactive_domains();
+  co_return plan;
+}
+
+}  // namespace gangway::control

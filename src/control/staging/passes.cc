@@ -1,0 +1,155 @@
+#include "control/staging/passes.h"
+
+#include "control/staging/record.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::StagePass;
+
+// The rack's leader starts as many of these as fill its uplink.
+constexpr uint32_t kOrdersForRack = 24;
+constexpr uint32_t kOrdersForHost = 4;
+// By then a leader has been told of a withdrawal, and has said whether it had started that pass.
+constexpr Duration kWithdrawalDelay = 3s;
+
+StagePass ending(StagePass::Outcome outcome, std::string reason = "") {
+  StagePass pass;
+  pass.set_outcome(outcome);
+  pass.set_reason(std::move(reason));
+  return pass;
+}
+
+}  // namespace
+
+void Passes::add(const proto::DrainRecord& staging, const proto::StagedGuest& guest,
+                 double core_bytes) {
+  const auto& destination = value_at(cluster_.ledger.hosts.all(), guest.destination()).record;
+  Pass& pass = passes_.emplace_back();
+  pass.source_rack = cluster_.records.rack_of(guest.source());
+  pass.round = staging.staging().round();
+  pass.order.set_stage(true);
+  pass.order.set_gang(staging.gang().id());
+  pass.order.set_guest(guest.guest());
+  pass.order.set_uuid(guest.uuid());
+  pass.order.set_source(guest.source());
+  pass.order.set_destination(guest.destination());
+  pass.order.set_destination_rack(destination.rack());
+  pass.order.set_destination_address(destination.address());
+  pass.order.set_term(cluster_.term.number());
+  pass.order.set_core_bytes(core_bytes);
+}
+
+std::vector<Passes::Ended> Passes::step(const proto::DrainRecord& staging,
+                                        std::map<std::string, RackSpec>& specs) {
+  const bool is_open = is_staging(staging) && staging.state() <= proto::DrainRecord::PAUSED;
+  std::vector<Ended> ended;
+  yields_to_.clear();
+  passes_.remove_if([&](Pass& pass) {
+    const bool is_wanted = is_open && pass.round == staging.staging().round();
+    const std::string drain = drain_in_the_way(pass, specs);
+    const bool may_run =
+        is_wanted && drain.empty() && staging.state() == proto::DrainRecord::RUNNING;
+    if (!drain.empty()) yields_to_ = drain;
+    if (pass.order.id() == 0 && !may_run) return !is_wanted;
+    if (!may_run && !pass.withdrawn) pass.withdrawn = now();
+    const std::optional<StagePass> result = result_of(pass);
+    if (!result) {
+      if (drain.empty() && is_staging(staging)) list(pass, staging.cap_bits_per_second(), specs);
+      return false;
+    }
+    ended.push_back({pass.order.guest(), pass.round, *result});
+    if (pass.order.id() != 0) {
+      for (const auto& from : {pass.source_rack, pass.order.source()})
+        add_count(ordered_from_, from, -1);
+    }
+    pass.order.clear_id();
+    pass.withdrawn.reset();
+    return result->outcome() != StagePass::STOPPED;
+  });
+  return ended;
+}
+
+std::string Passes::why_impossible(const Pass& pass) const {
+  for (const std::string& host : {pass.order.source(), pass.order.destination()}) {
+    if (!cluster_.racks.live(host)) return host + " is unreachable";
+  }
+  if (pass.order.id() == 0 && cluster_.records.cordoned(pass.order.destination()))
+    return pass.order.destination() + " is cordoned";
+  return "";
+}
+
+std::optional<StagePass> Passes::result_of(const Pass& pass) const {
+  const uint64_t id = pass.order.id();
+  if (const StagePass* result = id == 0 ? nullptr : cluster_.racks.ended_pass(id)) {
+    // The ledger refuses a pass that is no longer wanted, which is no failure.
+    StagePass told = *result;
+    if (pass.withdrawn && told.outcome() == StagePass::FAILED && told.pages().offered() == 0)
+      told.set_outcome(StagePass::STOPPED);
+    if (!pass.withdrawn && told.outcome() == StagePass::STOPPED)
+      told.set_outcome(StagePass::FAILED);
+    return told;
+  }
+  if (std::string why = why_impossible(pass); !why.empty())
+    return ending(StagePass::FAILED, std::move(why));
+  if (pass.withdrawn && now() > *pass.withdrawn + kWithdrawalDelay &&
+      cluster_.racks.progress(pass.source_rack, id) == nullptr) {
+    return ending(StagePass::STOPPED);
+  }
+  return {};
+}
+
+std::string Passes::drain_in_the_way(const Pass& pass,
+                                     const std::map<std::string, RackSpec>& specs) const {
+  for (const std::string* rack : {&pass.source_rack, &pass.order.destination_rack()}) {
+    for (const proto::Gang& gang : value_at(specs, *rack).gangs) {
+      const proto::DrainRecord& drain = value_at(cluster_.ledger.drains.all(), gang.id()).record;
+      if (!gang.is_staging() && drain.state() != proto::DrainRecord::PAUSED) return gang.id();
+    }
+  }
+  return "";
+}
+
+// The cap holds for a pass that has been withdrawn too, until its last pages have crossed.
+void Passes::list(Pass& pass, uint64_t cap, std::map<std::string, RackSpec>& specs) {
+  proto::MoveOrder& order = pass.order;
+  RackSpec& from = specs[pass.source_rack];
+  RackSpec& to = specs[order.destination_rack()];
+  from.lower_cap(cap);
+  to.lower_cap(cap);
+  to.senders.insert(pass.source_rack);
+  if (order.id() == 0 && value_at(ordered_from_, pass.source_rack) < kOrdersForRack &&
+      value_at(ordered_from_, order.source()) < kOrdersForHost &&
+      cluster_.racks.expects_staging(order.destination_rack(), order.gang(), cap)) {
+    order.set_id(random_id());
+    for (const auto& each : {pass.source_rack, order.source()}) add_count(ordered_from_, each, +1);
+  }
+  if (order.id() == 0) {
+    from.unordered_bytes += order.core_bytes();
+  } else if (!pass.withdrawn) {
+    from.orders.push_back(order);
+  }
+}
+
+size_t Passes::running() const {
+  return std::ranges::count_if(passes_, [&](const Pass& pass) {
+    return cluster_.racks.progress(pass.source_rack, pass.order.id()) != nullptr;
+  });
+}
+
+double Passes::seconds_left(uint64_t cap) const {
+  std::map<std::string_view, double> bytes;
+  for (const Pass& pass : passes_) {
+    const auto* progress = cluster_.racks.progress(pass.source_rack, pass.order.id());
+    const double left =
+        pass.order.core_bytes() * (progress != nullptr ? progress->share_left() : 1.0);
+    bytes[pass.source_rack] += left;
+    bytes[pass.order.destination_rack()] += left;
+  }
+  double seconds = 0;
+  for (const auto& [rack, left] : bytes)
+    seconds = std::max(seconds, 8 * left / cluster_.records.cap_within(rack, cap));
+  return seconds;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,231 @@
+#include "control/staging/stager.h"
+
+#include "control/drain/dry_run.h"
+#include "control/drain/report.h"
+#include "control/staging/record.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::DrainRecord;
+using proto::StagePass;
+
+// A round in which passes fail is planned again, after 1, 2, 4 and 8 s. That outlasts a daemon's
+// restart and a change of leader.
+constexpr int kMaxPlans = 5;
+constexpr Duration kFirstRetry = 1s;
+// The record has every guest, so it is not written for each. A new coordinator repeats the passes
+// that it does not know of, and those send only what has changed.
+constexpr Duration kStoreInterval = 10s;
+constexpr Duration kRest = 50ms;
+
+std::string shortfall_of(const StagePass& pass) {
+  if (pass.outcome() == StagePass::DONE) return "";
+  if (!pass.reason().empty()) return excerpt(pass.reason());
+  return pass.outcome() == StagePass::NO_DISK ? "its destination has no disk for the rest"
+                                              : "its pass was cut short";
+}
+
+}  // namespace
+
+void Stager::step(std::map<std::string, RackSpec>& specs) {
+  const DrainRecord& current = record();
+  for (const Passes::Ended& ended : passes_.step(current, specs)) note(ended);
+  if (cluster_.records.open_stagings().contains(id_)) {
+    const proto::Staging& staging = current.staging();
+    Names racks(staging.entered().begin(), staging.entered().end());
+    for (const std::string& place : staging.places())
+      racks.insert(cluster_.records.racks().contains(place) ? place
+                                                            : cluster_.records.rack_of(place));
+    for (const std::string& rack : racks) {
+      specs[rack].gangs.push_back(current.gang());
+      if (!uplinks_at_start_.contains(rack)) uplinks_at_start_[rack] = cluster_.racks.uplink(rack);
+    }
+    if (passes_.running() == 0) forecast_.rebase();
+    forecast_.observe(passes_.seconds_left(current.cap_bits_per_second()), now());
+  }
+  if (task_.is_due()) take_next_step();
+}
+
+void Stager::take_next_step() {
+  const DrainRecord& current = record();
+  const bool is_open = cluster_.records.open_stagings().contains(id_);
+  const bool is_idle = passes_.empty();
+  if (is_open && (has_expired() || (is_idle && current.state() == DrainRecord::CANCELLING)))
+    return start("ending", &Stager::finish);
+  if (is_open && is_idle && current.state() == DrainRecord::RUNNING &&
+      !is_ready(current.staging()) && cluster_.is_polled()) {
+    if (planned_round_ != current.staging().round()) return start("planning", &Stager::plan);
+    if (!may_do_better_ || plans_ >= kMaxPlans)
+      return start("ending a round of", &Stager::end_round);
+    if (now() >= last_result_ + kFirstRetry * (1 << (plans_ - 1)))
+      return start("planning", &Stager::plan);
+  }
+  if (news_ != stored_news_ && (is_idle || now() >= stored_ + kStoreInterval))
+    start("storing", &Stager::store_news);
+}
+
+bool Stager::is_over() const {
+  return !cluster_.records.open_stagings().contains(id_) && passes_.empty() &&
+         news_ == stored_news_;
+}
+
+// A round that is at work is let end, however short a time the staging is to be kept.
+bool Stager::has_expired() const {
+  const proto::Staging& staging = record().staging();
+  const bool rests =
+      is_ready(staging) || (record().state() == DrainRecord::PAUSED && passes_.running() == 0);
+  return rests && cluster_.ledger.clock_ms() >= staging.expires_clock_ms();
+}
+
+void Stager::note(const Passes::Ended& ended) {
+  const StagePass& pass = ended.pass;
+  ++news_;
+  last_result_ = now();
+  add_counts(pages_, pass.pages());
+  saw_failure_ |= pass.outcome() == StagePass::FAILED || pass.saw_failure() ||
+                  pass.pages().lost_in_flight() > 0;
+  may_do_better_ |= pass.outcome() == StagePass::FAILED || pass.outcome() == StagePass::GONE;
+  if (pass.outcome() != StagePass::STOPPED) results_[ended.guest] = ended;
+}
+
+void Stager::add_news(proto::Staging& staging) const {
+  *staging.mutable_pages() = pages_;
+  if (saw_failure_) staging.set_destination_failed(true);
+  for (proto::StagedGuest& guest : *staging.mutable_guests()) {
+    const auto result = results_.find(guest.guest());
+    if (result == results_.end()) continue;
+    const StagePass& pass = result->second.pass;
+    guest.set_shortfall(shortfall_of(pass));
+    if (pass.outcome() != StagePass::DONE && pass.outcome() != StagePass::NO_DISK) continue;
+    guest.set_round(result->second.round);
+    guest.set_staged_pages(pass.staged_pages());
+    guest.set_changing_pages(pass.changing_pages());
+  }
+}
+
+void Stager::hand_over(proto::Staging& staging) const {
+  add_news(staging);
+  // What an earlier coordinator saw has gone with it.
+  const bool knows_all = record().coordinator_term() == cluster_.term.number();
+  for (const auto& [rack, uplink] : uplinks_at_start_) {
+    if (knows_all && cluster_.racks.last_failure_at(rack) <= began_) continue;
+    has(staging.entered(), rack) ? staging.set_destination_failed(true)
+                                 : staging.set_source_failed(true);
+  }
+}
+
+void Stager::start(std::string what, Task<> (Stager::*body)()) {
+  const auto run = task_.run(kRest, [self = shared_from_this(), body] { return (*self.*body)(); });
+  cluster_.term.start(fmt::format("{} staging {}", what, id_), run);
+}
+
+Task<> Stager::store(std::function<std::string(DrainRecord&)> change) {
+  uint64_t news = 0;
+  co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    news = news_;
+    DrainRecord next = record();
+    if (!next.has_staging() || next.state() == DrainRecord::FINISHED) return {};
+    add_news(*next.mutable_staging());
+    const std::string text = change(next);
+    cluster_.ledger.drains.put(transaction, id_, cluster_.ledger.drains.revision(id_), next);
+    if (text.empty()) return {};
+    return Event{
+        .kind = "staging", .subject = listed(next.staging().places()), .drain = id_, .text = text};
+  });
+  stored_news_ = news;
+  stored_ = now();
+}
+
+Task<> Stager::store_news() {
+  return store([](DrainRecord&) { return ""; });
+}
+
+// The ends of a pass ask the ledger for their orders, so the plan is stored before any is given.
+Task<> Stager::plan() {
+  const uint32_t round = record().staging().round();
+  const api::Plan plan = co_await dry_run(cluster_, as_drain(record()), others_(), 0);
+  const auto is_current = [&](const DrainRecord& staging) {
+    return is_staging(staging) && staging.staging().round() == round;
+  };
+  co_await store([&](DrainRecord& next) {
+    if (is_current(next)) apply_plan(cluster_.records, plan, *next.mutable_staging());
+    return "";
+  });
+  if (!is_current(record())) co_return;
+  plans_ = std::exchange(planned_round_, round) == round ? plans_ + 1 : 1;
+  results_.clear();
+  last_result_ = now();
+  may_do_better_ = false;
+  for (const api::PlannedMove& move : plan.moves()) {
+    const proto::StagedGuest& guest = ledger::staged_guest(record().staging(), move.guest());
+    if (!move.destination().empty() && !guest.destination().empty() && guest.round() != round)
+      passes_.add(record(), guest, move.core_bytes());
+  }
+  cluster_.term.wake();
+}
+
+Task<> Stager::end_round() {
+  return store([this](DrainRecord& next) -> std::string {
+    proto::Staging& staging = *next.mutable_staging();
+    if (!is_staging(next) || staging.round() != planned_round_ || is_ready(staging)) return {};
+    const api::Staged staged = summarise_staging(cluster_.records, next);
+    staging.set_seconds(staged.seconds());
+    staging.set_ended_round(staging.round());
+    staging.set_round_ended_unix_ms(unix_ms());
+    staging.set_expires_clock_ms(cluster_.ledger.clock_ms() + 1e3 * staging.keep_seconds());
+    return fmt::format("{} of {} guests staged; {} sent in all", staged.staged_guests(),
+                       staged.guests(), format_bytes(staged.pages().wire_bytes()));
+  });
+}
+
+Task<> Stager::finish() {
+  co_await store([this](DrainRecord& next) -> std::string {
+    const bool is_cancelled = next.state() == DrainRecord::CANCELLING;
+    if (!is_staging(next) || !(is_cancelled || has_expired())) return {};
+    api::Drain summary = progress();
+    next.set_state(DrainRecord::FINISHED);
+    next.set_result(DrainRecord::CANCELLED);
+    next.clear_vault_key();
+    next.mutable_staging()->clear_guests();
+    summary.set_state(next.state());
+    summary.set_result(next.result());
+    summary.clear_waiting_for();
+    summary.clear_seconds_left();
+    summary.mutable_staged()->set_ready(false);
+    summary.mutable_staged()->set_expired(!is_cancelled);
+    next.set_summary(summary.SerializeAsString());
+    return is_cancelled ? "its pages are erased" : "expired; its pages are erased";
+  });
+  for (const std::string& rack : record().staging().entered()) {
+    for (const std::string& host : cluster_.records.hosts_in(rack))
+      cluster_.racks.request_reconcile(host);
+  }
+}
+
+api::Drain Stager::progress() const {
+  DrainRecord current = record();
+  add_news(*current.mutable_staging());
+  api::Drain progress = summarise(cluster_.records, current);
+  progress.mutable_staged()->set_staging_guests(passes_.running());
+  for (const std::string& host : cluster_.records.hosts_in(as_drain(std::move(current)))) {
+    if (cluster_.inventory.knows(host) || !cluster_.is_polled()) continue;
+    api::Straggler& shortfall = *progress.mutable_staged()->add_shortfalls();
+    shortfall.set_source(host);
+    shortfall.set_reason("that host has not listed its domains");
+  }
+  if (progress.staged().ready()) return progress;
+  for (const auto& [rack, at_first] : uplinks_at_start_)
+    *progress.add_uplinks() = cluster_.racks.uplink_since(at_first);
+  progress.set_seconds_left(passes_.empty() ? 0 : forecast_.seconds_left());
+  if (progress.state() == DrainRecord::PAUSED) {
+    progress.set_waiting_for("an administrator to resume it");
+  } else if (passes_.running() == 0 && !passes_.yields_to().empty()) {
+    progress.set_waiting_for(fmt::format("drain {}, which needs its uplinks", passes_.yields_to()));
+  } else if (passes_.empty()) {
+    progress.set_waiting_for("a plan");
+  }
+  return progress;
+}
+
+}  // namespace gangway::control

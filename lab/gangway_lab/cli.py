@@ -53,6 +53,8 @@ def _parser():
     )
     sub.epilog = "Options after -- are given to gangway drain."
     sub.add_argument("--keep", type=Path, metavar="DIR", help="leave the logs there")
+    sub.add_argument("--stage", type=_time, metavar="TIME", help="stage, and drain that much later")
+    sub.add_argument("--stage-cap", metavar="RATE", help="of the staging (the drain's)")
     # --ext4 makes a run comparable with one that has a power fault; the difference was not
     # measured. It is off because the machine's own disk is faster. Use it for such a comparison. It
     # has no journal entry; see docs/lab.md.

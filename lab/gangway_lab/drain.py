@@ -3,9 +3,11 @@
 import argparse
 import signal
 import threading
+from typing import Any
 
 from . import configs, processes, units
 from .errors import BadInput
+from .scenario import Scenario, positive
 
 _LIFTED_PAUSE = 60.0  # seconds: a witness hashes all its memory in the pause
 
@@ -30,6 +32,20 @@ def command_for(scenario, witness, options, report):
     arguments += ["--dedup", given.dedup, *rest, *(["--to", *given.to] if given.to else [])]
     terms = {"cap": cap, "dedup": given.dedup, "to": given.to or scenario.destinations()}
     return [*arguments, "--report", report], terms
+
+
+def staging_for(
+    scenario: Scenario, terms: dict[str, Any], cap: str | None
+) -> tuple[list[str], float]:
+    """The arguments of `gangway stage` for a drain with those terms, and its cap."""
+    if terms["dedup"] != "rack":
+        raise BadInput("--stage needs --dedup rack")
+    try:
+        rate = positive(units.bit_rate)(cap) if cap is not None else terms["cap"]
+    except ValueError as error:
+        raise BadInput(f"--stage-cap: {error}") from None
+    to = ["--to", *terms["to"]] if terms["to"] else []
+    return ["stage", *scenario.drained, "--cap", configs.bit_rate(rate), *to], rate
 
 
 def wait(process, deadline):

@@ -3,6 +3,8 @@
 Each line has "event" and "ns" (CLOCK_MONOTONIC), and:
 
     up          disks, unmeasured     the cluster and its guests run
+    stage       cap                   `gangway stage` was started
+    staged      status                it has ended
     command     cap, dedup, to, writes  `gangway drain` was started; each guest's writes by then
     returned    status                it has ended; null if the lab gave up on it
     struck      do, target, hosts     a fault took effect

@@ -27,6 +27,11 @@ def publish(layout, file, report, status):
         print_warnings(layout)
     for violation in violations[:_SHOWN]:
         print(f"violation: {violation}")
+    if staging := report.get("staging"):
+        core = (
+            "not measured" if staging["core_bytes"] is None else format_bytes(staging["core_bytes"])
+        )
+        print(f"staged beforehand in {staging['seconds']:.1f} s, core {core}")
     print(last_line(report), flush=True)
     return status
 

@@ -30,7 +30,11 @@ _RECOVERY_TIMEOUT = 90  # seconds, after the last fault has been undone
 
 def run(arguments):
     scenario = scenarios.load(arguments.scenario).with_seed(arguments.seed)
-    drain.command_for(scenario, arguments.witness, arguments.options, "")  # refuses bad options
+    _, terms = drain.command_for(scenario, arguments.witness, arguments.options, "")  # or refuses
+    if arguments.stage is not None:
+        drain.staging_for(scenario, terms, arguments.stage_cap)
+    elif arguments.stage_cap is not None:
+        raise errors.BadInput("--stage-cap needs --stage")
     if arguments.report and not arguments.report.absolute().parent.is_dir():
         raise errors.BadInput(f"--report {arguments.report}: there is no such directory")
     # Not /tmp, which is often a tmpfs: the vaults must be on a disk.
@@ -83,6 +87,17 @@ def _start(layout, scenario, arguments):
     return cluster
 
 
+def _stage(cluster: Cluster, command: list[str], cap: float) -> None:
+    print(f"lab: gangway {' '.join(command)}", flush=True)
+    cluster.events.add("stage", cap=cap)
+    status = drain.wait(cluster.client.start(*command), cluster.scenario.deadline)
+    cluster.events.add("staged", status=status)
+    if status == errors.BAD_INPUT:
+        raise errors.BadInput("gangway stage has refused its options")
+    if status not in (errors.DRAINED, errors.INCOMPLETE):
+        raise errors.LabError("gangway stage has failed, or has passed the scenario's deadline")
+
+
 def _drain(cluster, arguments):
     layout, scenario, events = cluster.layout, cluster.scenario, cluster.events
     command, terms = drain.command_for(
@@ -90,6 +105,9 @@ def _drain(cluster, arguments):
     )
     injector = FaultInjector(cluster)
     time.sleep(scenario.after)
+    if arguments.stage is not None:
+        _stage(cluster, *drain.staging_for(scenario, terms, arguments.stage_cap))
+        time.sleep(arguments.stage)
     qemu_guests.take_snapshots(layout, cluster.real_guests)
     schedule = Schedule(cluster, injector)
     print(f"lab: gangway {' '.join(command[:-2])}", flush=True)

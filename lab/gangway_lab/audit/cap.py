@@ -1,11 +1,13 @@
 """What the kernel's counters say of the uplinks: bytes, the fullest second, and use over time."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy
 
 from ..units import SECOND_NS
 from ..uplinks import DIRECTIONS
+from .record import Record
 
 _STEP_NS = SECOND_NS // 10
 
@@ -17,6 +19,9 @@ class Series:
     before: numpy.ndarray
     value: numpy.ndarray
     after: numpy.ndarray
+
+
+Uplinks = dict[tuple[str, str], Series]
 
 
 def load(file, racks):
@@ -46,9 +51,24 @@ def fullest_second(series):
     return int(certain.max()), int(possible.max()), int(series.before[certain.argmax()])
 
 
-def check(record, uplinks):
+def _capped(record: Record, uplinks: Uplinks) -> Iterator[tuple[tuple[str, str], Series, float]]:
+    """Each stretch of each counter, with its cap in bytes. A staging's cap holds until the drain's
+    command, and the higher of the two in the seconds that span it."""
     cap = record.cap() / 8
-    for (rack, direction), series in uplinks.items():
+    staging = record.last("stage").get("cap", record.cap()) / 8
+    command = record.span()[0]
+    for key, series in uplinks.items():
+        yield key, series, max(cap, staging)
+        if staging != cap:
+            before = (series.before >= record.span_with_staging()[0]) & (series.after <= command)
+            part = before if staging < cap else series.before >= command
+            yield key, Series(series.before[part], series.value[part], series.after[part]), min(
+                cap, staging
+            )
+
+
+def check(record, uplinks):
+    for (rack, direction), series, cap in _capped(record, uplinks):
         certain, _, when = fullest_second(series)
         if certain > cap:
             yield (
@@ -59,8 +79,8 @@ def check(record, uplinks):
 
 def peak_over_cap(record, uplinks):
     """At least, and at most."""
-    peaks = [fullest_second(series) for series in uplinks.values()]
-    return [max(peak[bound] for peak in peaks) * 8 / record.cap() for bound in (0, 1)]
+    peaks = [(fullest_second(series), cap) for _, series, cap in _capped(record, uplinks)]
+    return [max(peak[bound] / cap for peak, cap in peaks) for bound in (0, 1)]
 
 
 def bytes_between(series, begin, end):
@@ -70,9 +90,9 @@ def bytes_between(series, begin, end):
     return int(series.value[last] - series.value[first])
 
 
-def core_bytes(record, uplinks):
+def core_bytes(record, uplinks, span=None):
     inward = [series for (_, direction), series in uplinks.items() if direction == "in"]
-    return sum(bytes_between(series, *record.span()) for series in inward)
+    return sum(bytes_between(series, *(span or record.span())) for series in inward)
 
 
 def use_over_time(record, uplinks):

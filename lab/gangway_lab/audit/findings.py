@@ -60,9 +60,19 @@ def weigh(layout, record, batches, uplinks):
         **network,
         "drain": record.drains[-1] if record.drains else None,
     }
+    if record.last("stage") and record.last("command"):
+        report["staging"] = _staging(record, uplinks)
     report["forecast_seconds"] = _forecasts(report)
     report["breakdown"] = breakdown.explain(record, uplinks, report)
     return report, status if status in (*_RESULTS, errors.BAD_INPUT) else errors.ERROR
+
+
+def _staging(record: Record, uplinks: cap.Uplinks) -> dict[str, float | None]:
+    span = record.last("stage")["ns"], record.span()[0]
+    return {
+        "seconds": round((record.last("staged")["ns"] - span[0]) / SECOND_NS, 4),
+        "core_bytes": cap.core_bytes(record, uplinks, span) if uplinks else None,
+    }
 
 
 def _forecasts(report):
@@ -96,7 +106,9 @@ def _network(record, series, batches):
     if not series:
         return {}, []
     core_bytes = cap.core_bytes(record, series)
-    accounting = pages.reconcile(record, batches, core_bytes)
+    accounting = pages.reconcile(
+        record, batches, cap.core_bytes(record, series, record.span_with_staging())
+    )
     at_least, at_most = cap.peak_over_cap(record, series)
     figures = {
         "core_bytes": core_bytes,

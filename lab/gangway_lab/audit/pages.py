@@ -40,10 +40,12 @@ class ResendCount:
 def tally(record, batches):
     """Duplicates are counted within each gang, isolated tenant, and scope of deduplication."""
     dedup = record.last("command").get("dedup", "rack")
+    is_staged = bool(record.last("stage"))
     groups, result = collections.defaultdict(list), ResendCount()
     for batch in batches:
         scope = batch.host if dedup == "host" else record.scenario.rack_of(batch.host)
-        groups[batch.gang, scope, batch.tenant].append(batch)
+        gang = 0 if is_staged else batch.gang  # a staging is of its drain's, whatever it says
+        groups[gang, scope, batch.tenant].append(batch)
         result.crossed += batch.pages
         result.in_doubt += 0 if batch.kept else batch.pages
     uncounted, admitted = _uncounted_racks(record), _admitted_racks(record)
@@ -60,7 +62,7 @@ def tally(record, batches):
             known = (b for b in known if not _was_held_back(record, b))
             result.excused += resent - _repeats(_sorted_names(known))
     if _sources_stayed(record):
-        result.excused = min(result.excused, record.claimed("pages", "lost_in_flight"))
+        result.excused = min(result.excused, record.claimed_pages("lost_in_flight"))
     return result
 
 
@@ -160,7 +162,7 @@ def check(record, batches, counted):
         and not record.unlogged
     ):
         yield f"{record.claimed('resent')} resends are reported, but {counted.resent_at_most} were seen"
-    if command := record.last("command"):
+    if command := record.last("stage") or record.last("command"):
         if early := sum(b.pages for b in batches if b.ns + record.skew_ns < command["ns"]):
             yield f"{early} pages crossed before the command was given"
     yield from _check_nothing_was_dropped(record)
@@ -176,7 +178,7 @@ def _check_nothing_was_dropped(record):
     if record.faults() or not (has_slow_link or causes <= {"CANCELLED"}):
         return
     for field in ("lost_in_flight", "lacked_bases"):
-        if pages := record.claimed("pages", field):
+        if pages := record.claimed_pages(field):
             yield f"{pages} pages are reported as {field}, and nothing failed"
 
 
@@ -184,7 +186,7 @@ def _check_sources_account(record, counted):
     """This rests on no host's word that it kept or synced a batch."""
     shared = record.last("command").get("dedup", "rack") == "rack"
     gave_up = record.last("returned").get("status", 0) is None
-    admitted = record.claimed("resent") + record.claimed("pages", "lost_in_flight")
+    admitted = record.claimed("resent") + record.claimed_pages("lost_in_flight")
     if shared and not gave_up and _sources_stayed(record) and admitted < counted.resent_at_most:
         yield (
             f"{counted.resent_at_most} pages reached a rack again, and no source was struck, "
@@ -218,9 +220,10 @@ def _check_kept(record, batches):
 def reconcile(record, batches, core_bytes):
     """The report's "accounting": the kernel's bytes, the logs', and how far apart they may be."""
     scenario = record.scenario
-    begin, end = record.span()
+    begin, end = record.span_with_staging()
     logged = sum(batch.wire_bytes for batch in batches if begin <= batch.ns <= end)
     moves = sum(record.claimed("moves", key) for key in ("committed", "aborted", "redirected"))
+    moves += record.claimed("staged", "guests")
     busy = len({scenario.rack_of(batch.host) for batch in batches} | set(scenario.drained))
     each_second = (
         _FOR_EACH_RACK_SECOND * len(scenario.racks)
@@ -247,14 +250,16 @@ def reconcile(record, batches, core_bytes):
 def _offer_bytes(record, batches):
     """For the offers that are reported, but no more than guests' sizes and writes account for."""
     attempts = collections.Counter(m["guest"] for d in record.drains for m in d.get("moves", []))
+    if record.claimed("staged", "guests"):
+        attempts.update(guest.name for guest in record.scenario.leaving())
     pages = {guest.name: guest.family.memory // PAGE for guest in record.scenario.guests}
     again = sum(line["writes"] for name in attempts for line in record.logs.get(name, [])[-1:])
     if any(guest.name in attempts for guest in record.scenario.domains()):
         again += sum(batch.pages for batch in batches)  # a real guest does not count its writes
     offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
     if not record.faults():  # a source that is struck may never give its statistics
-        offers = min(offers, record.claimed("pages", "offered"))
-        again = min(again, record.claimed("pages", "offered_again"))
+        offers = min(offers, record.claimed_pages("offered"))
+        again = min(again, record.claimed_pages("offered_again"))
     return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again
 
 

@@ -47,6 +47,10 @@ class Record:
         end = self.last("returned") or self.last("final_check")
         return begin.get("ns", 0), end.get("ns", math.inf)
 
+    def span_with_staging(self) -> tuple[float, float]:
+        begin, end = self.span()
+        return self.last("stage").get("ns", begin), end
+
     def cap(self):
         return self.last("command").get("cap", self.scenario.cap)
 
@@ -55,9 +59,13 @@ class Record:
         total = 0
         for value in self.drains:
             for key in ("drain", *path):
-                value = value.get(key, {})
+                value = value.get(key) or {}
             total += int(value or 0)
         return total
+
+    def claimed_pages(self, count: str) -> int:
+        """Of the drains and their stagings."""
+        return self.claimed("pages", count) + self.claimed("staged", "pages", count)
 
     def faults(self):
         """The strikes that are failures. A host under a limit is only slow, and excuses nothing."""

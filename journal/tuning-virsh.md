@@ -22,4 +22,4 @@ A star marks trials during which the machine's hypervisor took several cores. Ti
 - Tiny domains want many migrations at once, since each mostly waits.
 - The disturbed search at 20 Gbps chose eight at once, and that was wrong. A line of `bench/libvirt/table` now says when cores were stolen.
 
-`compare` has these as defaults, except for `domains` at 20 Gbps and `writer`. Give those with `--settings`.
+`compare` has these as defaults.

@@ -13,10 +13,11 @@ _STEPS = {
 }
 # On 32 cores. journal/tuning-virsh.md has the trials.
 _BEST = {
+    ("domains", 20e9): Settings(16, 4, 1),
     ("domains", 2e9): Settings(8, 2, 2),
     ("domains-alike", 1e9): Settings(8, 2, 3),
     ("fleet", 2e9): Settings(32, 2, 1),
-    ("writer", 20e9): Settings(1, 8, 1),
+    ("writer", 20e9): Settings(1, 16, 1),
     ("tiny-160", 25e9): Settings(64, 0, 0),
     ("tiny-1280", 25e9): Settings(64, 0, 0),
 }

@@ -84,6 +84,9 @@ class Memory {
   virtual void stop_tracking() {}
   // Before the first call, no page is protected. Returns nothing if tracking has been lost.
   virtual std::optional<Changes> take_changes(PageRange, Protect) { return std::nullopt; }
+  // Whether scans protect nothing, so that each reports all that was written since
+  // start_tracking(). It does not block.
+  virtual bool changes_accumulate() const { return false; }
   // Joins a few of the huge pages that tracking has split. Returns whether to call it again.
   virtual bool restore_huge_pages() { return false; }
 

@@ -228,6 +228,17 @@ class Hugetlb(Feature):
         return sum(list(self._kib.values())) // 2048
 
 
+class Cleared(Feature):
+    """Clears the soft-dirty bits, as a checkpointing tool would. Counts the times."""
+
+    def __init__(self, lab):
+        _repeat_for_each_qemu(self._clear, 0.05)
+
+    def _clear(self, pid):
+        Path(f"/proc/{pid}/clear_refs").write_text("4")
+        self.events += 1
+
+
 class Nested(Feature):
     """Counts the entries into the guests' own guests."""
 
@@ -284,6 +295,7 @@ FEATURES = {
         Swap,
         Ksm,
         Hugetlb,
+        Cleared,
         Nested,
         Descriptor,
     )

@@ -1,12 +1,7 @@
 #include "guest/process/dirty_log.h"
 
-#include <fcntl.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
-#include <unistd.h>
 
 #include "base/error.h"
 
@@ -34,45 +29,6 @@ constexpr Pagemap::Query kProtectWritten = {.inverted = Pagemap::kZeroPage,
                                             .returned = Pagemap::kWritten | Pagemap::kHuge,
                                             .must_be_tracked = true,
                                             .protects = true};
-
-// Changes memory in each way that a guest's may change, and sees whether a scan reports it.
-Doubt try_tracking(uint8_t* memory, size_t size) {
-  const Block block{reinterpret_cast<uintptr_t>(memory), size};
-  const Pagemap pagemap(::getpid());
-  File faults(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
-  if (!faults) throw system_error("making a userfaultfd");
-  DirtyLog log(std::move(faults), pagemap, {block});
-
-  const auto store = [](uint8_t* at) { *static_cast<volatile uint8_t*>(at) = 2; };
-  const auto pin = [](uint8_t* at) {
-    uint8_t byte = 3;
-    const iovec from{&byte, 1}, to{at, 1};
-    ::process_vm_writev(::getpid(), &from, 1, &to, 1, 0);
-  };
-  const auto discard = [](uint8_t* at) { ::madvise(at, kPageSize, MADV_DONTNEED); };
-  const auto discard_huge = [](uint8_t* at) { ::madvise(at, kHugePageBytes, MADV_DONTNEED); };
-  const std::pair<const char*, void (*)(uint8_t*)> ways[] = {
-      {"a write", store},
-      {"a write to a pinned page", pin},
-      {"a discarded page", discard},
-      {"a discarded huge page", discard_huge}};
-  for (const int advice : {MADV_HUGEPAGE, MADV_NOHUGEPAGE}) {
-    for (const auto& [what, change] : ways) {
-      ::madvise(memory, size, MADV_DONTNEED);
-      ::madvise(memory, size, advice);
-      Changes before, after;
-      for (size_t at = 0; at < size; at += kPageSize) memory[at] = 1;
-      const bool tracked = log.take(block, 0, false, Protect::kEachRange, before);
-      change(memory);
-      if (!tracked || !log.take(block, 0, false, Protect::kEachRange, after)) {
-        throw system_error("scanning page tables");
-      }
-      const auto& found = after.written.empty() ? after.empty : after.written;
-      if (found.empty() || found[0].begin != 0) return fmt::format("the kernel misses {}", what);
-    }
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 
@@ -142,25 +98,6 @@ bool DirtyLog::take(Block part, PageNumber first, bool shared, Protect protect, 
 std::set<uint64_t> DirtyLog::take_huge_pages() {
   const std::lock_guard lock(mutex_);
   return std::exchange(huge_pages_, {});
-}
-
-const Doubt& probe_tracking() {
-  static const Doubt doubt = []() -> Doubt {
-    void* room = ::mmap(nullptr, 2 * kHugePageBytes, PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    Doubt found;
-    try {
-      if (room == MAP_FAILED) throw system_error("mapping memory");
-      const size_t skipped = -reinterpret_cast<uintptr_t>(room) % kHugePageBytes;
-      found = try_tracking(static_cast<uint8_t*>(room) + skipped, kHugePageBytes);
-    } catch (const Error& error) {
-      found = fmt::format("the kernel cannot track writes, as Linux 6.7 and later can ({})",
-                          error.what());
-    }
-    ::munmap(room, 2 * kHugePageBytes);
-    return found;
-  }();
-  return doubt;
 }
 
 }  // namespace gangway::guest

@@ -21,15 +21,21 @@ constexpr uint64_t kFailUnlessRegistered = 1 << 1;
 
 Pagemap::Pagemap(pid_t pid) : file_(File::open(fmt::format("/proc/{}/pagemap", pid), O_RDONLY)) {}
 
-std::vector<uint8_t> Pagemap::states(uint64_t address, size_t pages) const {
+std::vector<uint64_t> Pagemap::entries(uint64_t address, size_t pages) const {
   std::vector<uint64_t> entries(pages);
   const MutableBytes bytes(reinterpret_cast<uint8_t*>(entries.data()), pages * sizeof(uint64_t));
   if (file_.read_at(address / kPageSize * sizeof(uint64_t), bytes) != bytes.size()) {
     throw Error(Error::kFailed, "the guest's process has ended");
   }
+  return entries;
+}
+
+std::vector<uint8_t> Pagemap::states(uint64_t address, size_t pages) const {
+  const std::vector<uint64_t> all = entries(address, pages);
   std::vector<uint8_t> states(pages);
   for (size_t i = 0; i < pages; ++i) {
-    states[i] = (entries[i] >> 63 & 1) * kPresent | (entries[i] >> 62 & 1) * kSwapped;
+    states[i] =
+        ((all[i] & kEntryPresent) != 0) * kPresent | ((all[i] & kEntrySwapped) != 0) * kSwapped;
   }
   return states;
 }

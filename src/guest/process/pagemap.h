@@ -17,6 +17,13 @@ class Pagemap {
   // For each page of a range, whether it is kPresent or kSwapped. Every kernel can tell.
   std::vector<uint8_t> states(uint64_t address, size_t pages) const;
 
+  // The kernel's own word for each page.
+  std::vector<uint64_t> entries(uint64_t address, size_t pages) const;
+  static constexpr uint64_t kEntrySoftDirty = uint64_t{1} << 55;
+  static constexpr uint64_t kEntryExclusive = uint64_t{1} << 56;  // it is mapped only here
+  static constexpr uint64_t kEntrySwapped = uint64_t{1} << 62;
+  static constexpr uint64_t kEntryPresent = uint64_t{1} << 63;
+
   // The categories of PAGEMAP_SCAN, which came with Linux 6.7. Debian 12's headers predate it.
   static constexpr uint64_t kWritten = 1 << 1;  // not write-protected
   static constexpr uint64_t kPresent = 1 << 3;

@@ -197,7 +197,10 @@ bool ProcessMemory::populate(PageRange range) {
 Doubt ProcessMemory::why_untrackable() const {
   if (!may_track_) return "guests.track_writes is false on its host";
   if (is_hugetlb_) return "its memory is in hugetlbfs";
-  return probe_tracking();
+  if (!SoftDirtyBits::are_used()) return probe_tracking();
+  if (!std::ranges::all_of(is_anonymous_, [](const auto& is) { return is.load(); }))
+    return "its memory is shared or backed by a file, and so may have a second mapping";
+  return SoftDirtyBits::inspect_kernel();
 }
 
 Doubt ProcessMemory::start_tracking() {
@@ -206,6 +209,11 @@ Doubt ProcessMemory::start_tracking() {
   is_hugetlb_ = has_hugetlb();
   if (Doubt doubt = why_untrackable()) return doubt;
   try {
+    if (SoftDirtyBits::are_used()) {
+      const std::lock_guard lock(restoring_);
+      soft_dirty_ = std::make_unique<SoftDirtyBits>(process_, pagemap_);
+      return std::nullopt;
+    }
     auto log = std::make_unique<DirtyLog>(make_userfaultfd_in(process_), pagemap_, blocks_);
     const std::lock_guard lock(restoring_);
     dirty_log_ = std::move(log);
@@ -219,18 +227,22 @@ Doubt ProcessMemory::start_tracking() {
 void ProcessMemory::stop_tracking() {
   const std::lock_guard lock(restoring_);
   if (dirty_log_) huge_pages_.merge(dirty_log_->take_huge_pages());
+  if (soft_dirty_) huge_pages_.merge(soft_dirty_->take_huge_pages());
   dirty_log_.reset();
+  soft_dirty_.reset();
 }
 
 std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect protect) {
   Changes changes;
-  bool tracked = dirty_log_ != nullptr;
+  bool tracked = dirty_log_ || soft_dirty_;
   for (PageNumber i = 0, first = 0; tracked && i < blocks_.size(); ++i) {
     const PageNumber begin = std::max(within.begin, first);
     const PageNumber end = std::min<PageNumber>(within.end, first + blocks_[i].bytes / kPageSize);
     const Block part{blocks_[i].address + uint64_t{begin - first} * kPageSize,
                      uint64_t{end - begin} * kPageSize};
-    tracked = begin >= end || dirty_log_->take(part, begin, !is_anonymous_[i], protect, changes);
+    tracked = begin >= end ||
+              (soft_dirty_ ? soft_dirty_->take(part, begin, protect, changes)
+                           : dirty_log_->take(part, begin, !is_anonymous_[i], protect, changes));
     first += blocks_[i].bytes / kPageSize;
   }
   throw_if_gone();
@@ -245,15 +257,21 @@ bool ProcessMemory::restore_huge_pages() {
                                         .all = Pagemap::kPresent | Pagemap::kZeroPage,
                                         .returned = Pagemap::kPresent};
   const std::lock_guard lock(restoring_);
-  if (dirty_log_ || huge_pages_.empty()) return false;
+  if (dirty_log_ || soft_dirty_ || huge_pages_.empty()) return false;
   const uint64_t begin = *huge_pages_.begin();
   uint64_t end = begin;
   while (end - begin < kBytesAtOnce && huge_pages_.erase(end) == 1) end += kHugePageBytes;
-  pagemap_.scan(begin, end, kResident, [&](const Pagemap::Region& region) {
+  const auto join = [&](const Pagemap::Region& region) {
     if (region.end - region.begin < kHugePageBytes) return;
     const iovec range = remote({region.begin, region.end - region.begin});
     ::syscall(SYS_process_madvise, process_.pidfd(), &range, 1, kCollapse, 0);
-  });
+  };
+  if (!SoftDirtyBits::are_used()) pagemap_.scan(begin, end, kResident, join);
+  for (uint64_t at = begin; SoftDirtyBits::are_used() && at < end; at += kHugePageBytes) {
+    const auto is_own = [](uint64_t entry) { return (entry & Pagemap::kEntryExclusive) != 0; };
+    if (std::ranges::all_of(pagemap_.entries(at, kHugePageBytes / kPageSize), is_own))
+      join({at, at + kHugePageBytes});
+  }
   return !huge_pages_.empty();
 }
 
@@ -264,6 +282,7 @@ Doubt ProcessMemory::inspect() const {
 }
 
 bool ProcessMemory::may_bypass_tracking() const {
+  if (SoftDirtyBits::are_used() && why_untrackable()) return true;
   return has_second_way_in(process_.pid(), blocks_) || inspect_process(process_.pid(), {});
 }
 

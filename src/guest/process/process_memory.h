@@ -5,6 +5,7 @@
 
 #include "guest/process/dirty_log.h"
 #include "guest/process/process.h"
+#include "guest/process/soft_dirty.h"
 
 namespace gangway::guest {
 
@@ -32,6 +33,7 @@ class ProcessMemory final : public Memory {
   Doubt start_tracking() override;
   void stop_tracking() override;
   std::optional<Changes> take_changes(PageRange within, Protect protect) override;
+  bool changes_accumulate() const override { return SoftDirtyBits::are_used(); }
   bool restore_huge_pages() override;
   Doubt inspect() const override;
   bool may_bypass_tracking() const override;
@@ -62,8 +64,9 @@ class ProcessMemory final : public Memory {
   std::atomic<bool> is_hugetlb_ = false;
 
   std::unique_ptr<DirtyLog> dirty_log_;
-  std::mutex restoring_;           // for the next, and for setting the last
-  std::set<uint64_t> huge_pages_;  // that may have been split
+  std::unique_ptr<SoftDirtyBits> soft_dirty_;  // in its place
+  std::mutex restoring_;                       // for the next, and for setting those two
+  std::set<uint64_t> huge_pages_;              // that may have been split
 };
 
 }  // namespace gangway::guest

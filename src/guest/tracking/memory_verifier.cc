@@ -20,8 +20,19 @@ Task<> MemoryVerifier::inspect(Priority priority) {
   note_doubt(co_await blocking().run([&] { return guest_.memory().inspect(); }, priority));
 }
 
+// A write between the scan and the new start is reported by neither. So all memory must be read
+// again afterwards.
+Task<> MemoryVerifier::clear_accumulated_changes(PageTracker::End end) {
+  if (doubt_ || !guest_.memory().changes_accumulate()) co_return;
+  co_await guest_.tracker().scan(Priority::kNormal);
+  if (!guest_.tracker().uses_kernel()) co_return;
+  unchecked_.set();
+  co_await guest_.tracker().start(end);
+}
+
 Task<Duration> MemoryVerifier::quiesce() {
   GANGWAY_CHECK(guest_.tracker().has_started());
+  co_await clear_accumulated_changes(PageTracker::End::kSource);
   // A page that is pinned after the inspection loses its protection. No scan may protect it again
   // before the quiet stop, or the pin would go unnoticed.
   const Semaphore::Permit no_scans = co_await guest_.tracker().hold_scans();
@@ -95,7 +106,10 @@ Task<> MemoryVerifier::renew_evidence(Priority priority) {
 
 // Even without evidence: the first read of a page of a file may be slow, since it allocates it.
 Task<> MemoryVerifier::check_arrived_pages() {
+  constexpr size_t kManyOneIn = 16;  // of its pages: fewer are not worth another sweep
   co_await renew_evidence(Priority::kNormal);
+  if (!unchecked_.all() && unchecked_.count() > guest_.pages() / kManyOneIn)
+    co_await clear_accumulated_changes(PageTracker::End::kDestination);
   co_await check_ahead();
 }
 

@@ -60,6 +60,7 @@ class MemoryVerifier {
   Task<Pages> read(const page::PageSet& pages, Priority priority);
   Task<Pages> read_unchecked_in_pause();
   Task<Pages> read_all_in_pause();
+  Task<> clear_accumulated_changes(PageTracker::End end);
   Task<> renew_evidence(Priority priority);
   Task<bool> may_bypass_tracking();
   void throw_if_cancelled() const;

@@ -49,6 +49,17 @@ Task<> PageTracker::scan(Priority priority, Protect protect) {
   if (uses_kernel()) dirty = co_await ask_kernel(priority, protect, cost);
   const auto last = std::exchange(scanned_at_, began);
   if (!last) co_return;  // the first scan only protects the pages
+  if (uses_kernel() && memory_.changes_accumulate() && end_ == End::kSource) {
+    // The pause reads all of them, but most have been sent since they were written.
+    page::PageSet written(table_.size());
+    for (const PageRange& range : std::exchange(dirty, {}))
+      written.set(range.begin, range.end - range.begin, true);
+    reported_ |= written;
+    for (const PageNumber page :
+         co_await compare(memory_, table_, page::members_of(written), priority))
+      dirty.push_back({page, page + 1});
+    cost = now() - began;
+  }
   if (!uses_kernel() && protect == Protect::kEachRange) {
     for (const PageNumber page : co_await sweep(memory_, table_, priority)) {
       dirty.push_back({page, page + 1});

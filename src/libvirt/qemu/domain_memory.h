@@ -37,6 +37,7 @@ class DomainMemory final : public guest::Memory {
   void stop_tracking() override { large_.stop_tracking(); }
   std::optional<guest::Changes> take_changes(guest::PageRange range,
                                              guest::Protect protect) override;
+  bool changes_accumulate() const override { return large_.changes_accumulate(); }
   bool restore_huge_pages() override { return large_.restore_huge_pages(); }
   guest::Doubt inspect() const override { return large_.inspect(); }
   bool may_bypass_tracking() const override { return large_.may_bypass_tracking(); }

@@ -19,7 +19,7 @@ constexpr char kScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$2 $3" = "prepare begin" ] || exit 0
-uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do :; done
 [ -f "{0}/$uuid" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1

@@ -77,6 +77,7 @@ void GuestReconciler::confirm_move(const std::string& guest, const std::shared_p
 void GuestReconciler::reconcile_soon(const std::string& guest) {
   const auto slot = slot_of(guest);
   confirm_move(guest, slot);
+  slot->lacked_move_file |= domains_ == nullptr || !domains_->fenced_guests().contains(guest);
   if (std::exchange(slot->reconcile_wanted, true)) return;
   spawn("reconciling " + guest, [this, slot, guest]() -> Task<> {
     std::optional<Error> error;
@@ -86,7 +87,7 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       slot->reconcile_wanted = false;
       if (slot->has_successor) co_return reconcile_soon(guest);  // behind it, so as not to abort it
       unsettled_.insert(guest);
-      error = co_await try_await(reconcile(guest));
+      error = co_await try_await(reconcile(guest, !std::exchange(slot->lacked_move_file, false)));
       if (!error) unsettled_.erase(guest);
       for (const auto& instance : guests_.of(guest)) {
         if (instance->pause() != guest::LocalGuest::Pause::kNone) continue;
@@ -152,12 +153,17 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
 }
 
 // Throws Error::kCorrupt if the ledger and this host contradict each other.
-Task<> GuestReconciler::reconcile(std::string guest) {
+//
+// The end of a domain's move brings several requests, for which its move file is enough. The
+// coordinator repeats a request that has had another reason.
+Task<> GuestReconciler::reconcile(std::string guest, bool had_move_file) {
   // A domain may have the name of an emulated guest, and neither must hold up the other.
   bool is_settled = true;
   bool may_be_emulated = true;  // to ask the ledger that would cost a write
   const auto settle = [&]() -> Task<> {
     is_settled = co_await domains_->settle_files(guest);
+    may_be_emulated = !had_move_file;
+    if (had_move_file) co_return;
     const proto::HostAssignments assigned = co_await ledger_.unfenced().assignments();
     may_be_emulated =
         assigned.is_incomplete() || std::ranges::any_of(assigned.guests(), [&](auto& each) {

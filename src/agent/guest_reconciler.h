@@ -35,7 +35,8 @@ class GuestReconciler {
     Semaphore lock;
     std::optional<Move> move;
     bool reconcile_wanted = false;
-    bool has_successor = false;  // it waits for the lock, and its move may be open already
+    bool lacked_move_file = false;  // when that was asked for
+    bool has_successor = false;     // it waits for the lock, and its move may be open already
   };
   std::shared_ptr<Slot> slot_of(const std::string& guest);
 
@@ -54,7 +55,7 @@ class GuestReconciler {
 
  private:
   void confirm_move(const std::string& guest, const std::shared_ptr<Slot>& slot);
-  Task<> reconcile(std::string guest);
+  Task<> reconcile(std::string guest, bool had_move_file);
   Task<> reconcile_emulated(std::string guest);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);

@@ -50,6 +50,8 @@ void Recovery::step(const Changes& changes, const std::vector<const std::string*
   for (const auto& name : changes.moves) {
     const auto* move = cluster_.ledger.moves.find(name);
     if (move == nullptr || move->outcome() == proto::MoveRecord::NEVER_OPENED) continue;
+    // DomainTroubles tells those ends that have yet to settle it.
+    if (move->has_domain() && move->outcome() == proto::MoveRecord::COMMITTED) continue;
     cluster_.racks.request_reconcile(move->source(), move->guest());
     if (move->outcome() != proto::MoveRecord::COMMITTED) {
       cluster_.racks.request_reconcile(move->destination(), move->guest());

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/names.h"
+#include "guest/process/mappings.h"
 
 namespace gangway::guest {
 namespace {
@@ -115,10 +116,11 @@ bool overlap(const Region& region, const Block& block) {
 }
 
 // A scan says nothing of addresses that are not mapped.
-Doubt inspect_mappings(const std::vector<Region>& regions, const Block& block) {
+Doubt inspect_mappings(pid_t pid, const Block& block) {
+  const auto regions = procfs::regions_overlapping(pid, block.address, block.address + block.bytes);
+  if (!regions) return "its process cannot be inspected";
   uint64_t covered = block.address;
-  for (const Region& region : regions) {
-    if (!overlap(region, block)) continue;
+  for (const Region& region : *regions) {
     if (region.shared || region.file.inode != 0) {
       return "its memory is shared or backed by a file, and so may have a second mapping";
     }
@@ -133,19 +135,19 @@ Doubt inspect_process(pid_t pid, const std::vector<Block>& blocks) {
   Descriptors descriptors;
   const bool saw_descriptors = procfs::visit_descriptors(
       pid, [&](auto& path, auto& status) { descriptors.examine(path, status); });
-  const auto maps = procfs::read(pid, "maps");
+  const auto shared = procfs::shared_regions(pid);
   const auto status = procfs::read(pid, "status");
-  if (!saw_descriptors || !maps || !status) return "its process cannot be inspected";
+  if (!saw_descriptors || !shared || !status) return "its process cannot be inspected";
 
-  const std::vector<Region> regions = procfs::parse_maps(*maps);
   for (const Block& block : blocks) {
-    if (Doubt doubt = inspect_mappings(regions, block)) return doubt;
+    if (Doubt doubt = inspect_mappings(pid, block)) return doubt;
   }
   if (descriptors.suspect) {
     return fmt::format("its process has {} open, which may pin pages", *descriptors.suspect);
   }
-  // A ring lives on without its descriptor while it is mapped.
-  for (const Region& region : regions) {
+  // A ring lives on without its descriptor while it is mapped. A private mapping can submit
+  // nothing.
+  for (const Region& region : *shared) {
     if (region.name == kRing && !descriptors.rings.contains(region.file.inode)) {
       return "its process has an io_uring that cannot be inspected";
     }

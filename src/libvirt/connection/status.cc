@@ -18,6 +18,25 @@ Path pid_file_of(const std::string& name) {
   return Path(kStateDirectory) / (escaped + ".pid");
 }
 
+// A move looks at these two tags dozens of times, and parsing the whole file costs far more than
+// reading it. Returns a <domstatus> that has only the <job>, if any.
+pugi::xml_document read_state_and_job(const std::string& name) try {
+  const std::string text = read_file(Path(kStateDirectory) / (name + ".xml"));
+  const std::string_view own = std::string_view(text).substr(0, text.find("<domain "));
+  const auto attributes_of = [&](std::string_view tag) {
+    const size_t begin = std::min(own.find(tag), own.size());
+    return own.substr(begin, own.find_first_of("/>", begin) - begin);
+  };
+  const std::string_view job = attributes_of("<job ");
+  pugi::xml_document status;
+  status.load_string(
+      fmt::format("{}>{}{}</domstatus>", attributes_of("<domstatus "), job, job.empty() ? "" : "/>")
+          .c_str());
+  return status;
+} catch (const Error&) {
+  return {};  // it is not active
+}
+
 }  // namespace
 
 pugi::xml_document read_status(const std::string& name) {
@@ -26,13 +45,10 @@ pugi::xml_document read_status(const std::string& name) {
   return status;
 }
 
-std::string lasting_job_of(const std::string& name) try {
-  // Each list asks this of every domain, and most have no job. Parsing costs far more than reading.
-  if (!absl::StrContains(read_file(Path(kStateDirectory) / (name + ".xml")), "<job ")) return "";
-  const std::string job = read_status(name).first_child().child("job").attribute("async").value();
+std::string lasting_job_of(const std::string& name) {
+  const std::string job =
+      read_state_and_job(name).first_child().child("job").attribute("async").value();
   return job == "none" ? "" : job;
-} catch (const Error&) {
-  return "";  // it is not active
 }
 
 void await_end_of_job(const std::string& name, Duration limit) {
@@ -41,7 +57,8 @@ void await_end_of_job(const std::string& name, Duration limit) {
 }
 
 bool is_paused_without_job(const std::string& name) {
-  return !!read_status(name).select_node("domstatus[@state='paused'][not(job[@async!='none'])]");
+  return !!read_state_and_job(name).select_node(
+      "domstatus[@state='paused'][not(job[@async!='none'])]");
 }
 
 bool is_arriving(const std::string& name) {
@@ -51,7 +68,7 @@ bool is_arriving(const std::string& name) {
 
 // libvirt writes the next phase into this file before it resumes the domain.
 bool awaits_finish(const std::string& name) {
-  return !!read_status(name).select_node(
+  return !!read_state_and_job(name).select_node(
       "domstatus[@state='paused']/job[@async='migration in'][not(@phase) or @phase='none' or "
       "@phase='prepare']");
 }

@@ -88,8 +88,11 @@ void DomainMemory::read(std::span<const PageNumber> pages, MutableBytes into) co
     if (count > 0) large_.read(pages.subspan(i, count), into.subspan(i * kPageSize));
     i += count;
     if (i == pages.size()) return;
-    const MutableBytes to = page::page_at(into, i);
+    size_t adjacent = 1;
+    while (i + adjacent < pages.size() && pages[i + adjacent] == pages[i] + adjacent) ++adjacent;
+    const MutableBytes to = into.subspan(i * kPageSize, adjacent * kPageSize);
     std::ranges::fill(to.subspan(annex_.read_at((pages[i] - first_) * kPageSize, to)), 0);
+    i += adjacent - 1;
   }
 }
 
@@ -107,12 +110,14 @@ void DomainMemory::write(std::span<const PageNumber> pages, Bytes from) {
 
 std::vector<guest::Residence> DomainMemory::residence(std::span<const PageNumber> pages) const {
   std::vector<guest::Residence> found;
+  std::optional<size_t> used;
   while (found.size() < pages.size()) {
     const auto rest = pages.subspan(found.size());
     if (const size_t count = count_leading_large(rest); count > 0) {
       std::ranges::copy(large_.residence(rest.first(count)), std::back_inserter(found));
     } else {
-      const bool is_used = rest[0] - first_ < annex_.size() / kPageSize;
+      if (!used) used = annex_.size() / kPageSize;
+      const bool is_used = rest[0] - first_ < *used;
       found.push_back(is_used ? guest::Residence::kResident : guest::Residence::kHole);
     }
   }

@@ -109,8 +109,15 @@ def is_held_on(lab, host):
 
 
 def holders(lab):
+    """The anchors that have been given a job."""
     everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
-    return {pid for pid in everything if "gangway-anchor" in processes.arguments(pid)}
+    anchors = [pid for pid in everything if "gangway-anchor" in processes.arguments(pid)]
+    found = set()
+    for pid in anchors:
+        with contextlib.suppress(OSError):  # it has ended
+            if ".anchor" in os.readlink(f"/proc/{pid}/fd/0"):
+                found.add(pid)
+    return found
 
 
 def libvirtd_of(lab, host):

@@ -8,11 +8,10 @@
 #include <map>
 #include <mutex>
 #include <set>
-#include <thread>
 #include <utility>
 
-#include "libvirt/connection/call_thread.h"
 #include "libvirt/connection/event_loop.h"
+#include "libvirt/connection/spare_threads.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 
@@ -27,7 +26,9 @@ constexpr Duration kMaxNudgeInterval = 1s;
 constexpr size_t kMaxUnansweredNudges = 16;  // on one handle
 
 // Closing waits for libvirtd too.
-void close_soon(virConnectPtr connection) { std::thread(virConnectClose, connection).detach(); }
+void close_soon(virConnectPtr connection) {
+  start_on_spare_thread([=] { virConnectClose(connection); });
+}
 
 }  // namespace
 
@@ -51,12 +52,12 @@ struct Connection::State : std::enable_shared_from_this<State> {
   // it along. Under `mutex`.
   void nudge(Handle stuck) {
     if (running < 2 || !stuck || nudged.count(stuck.get()) >= kMaxUnansweredNudges) return;
-    std::thread([self = shared_from_this(), stuck] {
+    start_on_spare_thread([self = shared_from_this(), stuck] {
       unsigned long version = 0;
       virConnectGetLibVersion(stuck.get(), &version);
       const std::lock_guard lock(self->mutex);
       self->nudged.erase(self->nudged.find(stuck.get()));
-    }).detach();
+    });
     nudged.insert(stuck.get());
   }
 
@@ -104,7 +105,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     throw Error(Error::kUnknown, "{}: libvirtd has not answered an earlier call", doing);
   }
   const auto call = std::make_shared<Call>();
-  start_on_call_thread([state = state_, call, uuid, work = std::move(work)](const auto& done) {
+  start_on_spare_thread([state = state_, call, uuid, work = std::move(work)] {
     Handle handle;
     try {
       handle = state->open();
@@ -120,7 +121,6 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     } catch (const std::exception& error) {
       call->error = Error(Error::kFailed, "{}", error.what());
     }
-    done();
     const std::lock_guard ended(state->mutex);
     if (std::exchange(call->handle, nullptr)) --state->running;
     call->returned = true;

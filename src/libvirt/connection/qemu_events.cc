@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <mutex>
-#include <thread>
 
 #include "libvirt/connection/event_loop.h"
+#include "libvirt/connection/spare_threads.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -48,10 +48,10 @@ struct QemuEvents::Subscription {
   Subscription(const Subscription&) = delete;
   // It keeps its connection open until it has ended, which waits for libvirtd.
   ~Subscription() {
-    std::thread([domain = std::move(domain), id = id] {
+    start_on_spare_thread([domain = std::shared_ptr(std::move(domain)), id = id] {
       virConnectDomainQemuMonitorEventDeregister(virDomainGetConnect(domain.get()), id);
       event_loop::run_due();
-    }).detach();
+    });
   }
 
   const SharedInbox inbox = std::make_shared<Inbox>();

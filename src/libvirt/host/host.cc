@@ -18,7 +18,7 @@
 #include "libvirt/inventory/description.h"
 #include "libvirt/inventory/listing.h"
 #include "libvirt/migration/autostart.h"
-#include "libvirt/migration/domain.h"
+#include "libvirt/migration/instances.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/storage/identity.h"
@@ -79,16 +79,16 @@ class Host final : public guest::DomainHost {
 
   std::unique_ptr<guest::Vmm> attach(const proto::GuestDefinition& definition,
                                      const Path& directory) override {
-    return Domain::attach(settings_, definition, directory);
+    return attach_instance(settings_, definition, directory);
   }
   std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
                                       const Path& directory, std::string_view offer) override {
     const auto use = use_placeholder(definition.libvirt().uuid());
-    return Domain::receive(settings_, definition, directory, offer);
+    return receive_instance(settings_, definition, directory, offer);
   }
   std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition& definition,
                                     const Path& directory) override {
-    return Domain::adopt(settings_, definition, directory);
+    return adopt_instance(settings_, definition, directory);
   }
 
   // ---- One end of a move
@@ -99,7 +99,7 @@ class Host final : public guest::DomainHost {
           return State{motion_of(found), is_defined(found), has_autostart(found)};
         });
     state.is_autostart_parked = state.is_defined && is_autostart_parked(domain.name());
-    state.is_held = Domain::is_held(domain, directory);
+    state.is_held = is_instance_held(domain, directory);
     state.never_ran = ArrivalNote(notes_of(directory)).never_ran();
     return state;
   }

@@ -2,12 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "libvirt/checks/obstacles.h"
 #include "libvirt/connection/status.h"
-#include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/resuming.h"
 #include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/qemu/ram_blocks.h"
 
@@ -22,136 +20,7 @@ constexpr Duration kUntilUnlocked = std::chrono::years(1);
 constexpr Duration kWhileTheSourceEnds = 1min;
 constexpr Duration kLongerThanAHandover = 1s;  // so that an ordinary move asks libvirt nothing more
 
-// For a domain that has never run. An error alone does not show that it still has not: QEMU may
-// have died just after it began. So QEMU must also answer a later question, and still be paused as
-// Finish left it.
-std::string resume_or_tell_why_not(const DomainHandle& domain) {
-  if (virDomainResume(domain.get()) == 0) return "";
-  const Error error = last_error();
-  virDomainBlockStatsStruct unused;
-  const bool answers = virDomainBlockStats(domain.get(), "", &unused, sizeof unused) == 0;
-  const auto [state, reason] = state_of(domain.get());
-  if (answers && state != VIR_DOMAIN_PAUSED) return "";  // others were quicker
-  if (answers && state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER)
-    return fmt::format("resuming it: {}", error.what());
-  throw Error(error);
-}
-
-// Resume comes first because it waits for any call that is still pausing the domain. It is repeated
-// because the storage may need a moment to free the locks of a destination's copy that has ended.
-void resume_if_paused(const DomainHandle& domain) {
-  const Time deadline = now() + 2s;
-  while (virDomainResume(domain.get()) != 0) {
-    const Error error = last_error();
-    if (state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return;
-    if (now() > deadline) throw Error(error);
-    std::this_thread::sleep_for(20ms);
-  }
-}
-
-// libvirt resumes the domain as it ends the job of a connection that has gone, which may be late.
-void suspend_after_job(const std::string& name, const DomainHandle& domain) {
-  check(virDomainSuspend(domain.get()));  // this waits for a libvirtd that is starting
-  for (const Time deadline = now() + 5s; has_lasting_job(name) && now() < deadline;)
-    std::this_thread::sleep_for(20ms);
-  check(virDomainSuspend(domain.get()));
-}
-
-// libvirt lets the guest run on when a source's daemon dies, and a user may then suspend it. A
-// migration's pause has another reason, unless a later libvirtd has found the domain paused.
-bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at) {
-  const auto [state, reason] = state_of(domain.get());
-  std::error_code missing;
-  const auto started_at =
-      std::filesystem::last_write_time(Path(kStateDirectory) / "driver.pid", missing);
-  return state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER && !missing &&
-         started_at < held_at;
-}
-
-Path make_notes(const std::string& uri, const proto::LibvirtDomain& domain, const Path& directory) {
-  tidy_forgotten(uri, directory.parent_path(), Forgotten::kEnded);
-  Path notes = notes_of(directory);
-  ::mkdir(kBesideLibvirt, 0700);
-  std::filesystem::create_directory(notes);
-  proto::LibvirtDomain names;
-  names.set_uuid(domain.uuid());
-  names.set_name(domain.name());
-  replace_unsynced_file(notes / kDomainNote, names.SerializeAsString());
-  return notes;
-}
-
-std::unique_ptr<Domain> take_up(const guest::Settings& settings,
-                                const proto::GuestDefinition& definition, const Path& directory) {
-  const Path notes = notes_of(directory);
-  const guest::Process process = find_process(definition.libvirt());
-  const std::string identity = read_file(fmt::format("/proc/{}/stat", process.pid()));
-  auto domain = std::make_unique<Domain>(settings, definition, directory, process);
-  if (!domain->is_alive()) throw Error(Error::kNotFound, "{} has stopped", definition.name());
-  if (const auto closed = ResumeLatch::find(process)) Hold(notes).begin(closed->was_running);
-  replace_unsynced_file(notes / kProcessNote, identity);
-  return domain;
-}
-
 }  // namespace
-
-std::unique_ptr<Domain> Domain::attach(const guest::Settings& settings,
-                                       const proto::GuestDefinition& definition,
-                                       const Path& directory) {
-  make_notes(settings.libvirt_uri, definition.libvirt(), directory);
-  auto domain = take_up(settings, definition, directory);
-  domain->take_over();
-  if (!domain->is_held()) remove_left_links(settings.libvirt_uri, definition.libvirt());
-  return domain;
-}
-
-std::unique_ptr<Domain> Domain::receive(const guest::Settings& settings,
-                                        const proto::GuestDefinition& definition,
-                                        const Path& directory, std::string_view offer) {
-  const Path notes = make_notes(settings.libvirt_uri, definition.libvirt(), directory);
-  try {
-    auto incoming = std::make_unique<Incoming>(settings, definition.libvirt(), notes, offer);
-    auto domain = take_up(settings, definition, directory);
-    incoming->take_up(domain->memory_.process(), domain->with_annex_, domain->images_);
-    domain->incoming_ = std::move(incoming);
-    return domain;
-  } catch (const Error&) {
-    Incoming::remove_files(settings.libvirt_uri, definition.libvirt().uuid(), notes);
-    std::filesystem::remove_all(notes);
-    throw;
-  }
-}
-
-bool Domain::is_held(const proto::LibvirtDomain& domain, const Path& directory) {
-  const Path notes = notes_of(directory);
-  if (Hold(notes).exists() && guest::Process::find(notes / kProcessNote)) return true;
-  return has_process(domain) && ResumeLatch::find(find_process(domain));
-}
-
-std::unique_ptr<Domain> Domain::adopt(const guest::Settings& settings,
-                                      const proto::GuestDefinition& definition,
-                                      const Path& directory) {
-  const Path notes = notes_of(directory);
-  const std::optional<guest::Process> process = guest::Process::find(notes / kProcessNote);
-  if (!process) {
-    tidy_ended(settings.libvirt_uri, definition.libvirt(), notes);
-    return nullptr;
-  }
-  auto domain = std::make_unique<Domain>(settings, definition, directory, *process);
-  domain->take_over();
-  return domain;
-}
-
-// From an earlier daemon, if that has left notes.
-void Domain::take_over() {
-  if (is_held() && hold_.is_quiet_stop()) try_to_end_quiet_stop();
-  if (is_held()) {
-    owners_at_source_.lock(kUntilUnlocked);
-    idle_job_.keep(now());
-  } else {
-    outgoing_.remove_read_only_mounts();  // the storage may have hung when it resumed
-    images_.settle();
-  }
-}
 
 Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
                const Path& directory, const guest::Process& process)
@@ -170,6 +39,22 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
   outgoing_.on_saved = [this] { idle_job_.keep(now() + kLongerThanAHandover); };
   outgoing_.on_cancel = [this] { idle_job_.release(); };
   if (hold_.exists() && outgoing_.has_begun()) left_held_at_ = hold_.began_at();
+}
+
+void Domain::begin_arrival(std::unique_ptr<Incoming> incoming) {
+  incoming->take_up(memory_.process(), with_annex_, images_);
+  incoming_ = std::move(incoming);
+}
+
+void Domain::take_over() {
+  if (is_held() && hold_.is_quiet_stop()) try_to_end_quiet_stop();
+  if (is_held()) {
+    owners_at_source_.lock(kUntilUnlocked);
+    idle_job_.keep(now());
+  } else {
+    outgoing_.remove_read_only_mounts();  // the storage may have hung when it resumed
+    images_.settle();
+  }
 }
 
 guest::Arrival& Domain::arrival() {
@@ -324,8 +209,9 @@ std::string Domain::why_unmovable() {
       (has_lasting_job(domain_.name()) || ask_state().state != state)) {
     throw Error(Error::kConflict, "it is paused for another job of libvirt's, such as a migration");
   }
-  if (reason.empty() && state == VIR_DOMAIN_PAUSED) reason = outgoing_.obstacle();
-  if (reason.empty()) reason = outgoing_.recent_obstacle();
+  if (reason.empty() && state == VIR_DOMAIN_PAUSED)
+    reason = outgoing_.obstacles().while_suspended();
+  if (reason.empty()) reason = outgoing_.obstacles().recent();
   if (reason.empty()) reason = outgoing_.obstacle_of_disks();
   return reason;
 }

@@ -14,23 +14,11 @@ namespace gangway::libvirt {
 // instance. resume() resumes only a domain that has a Hold.
 class Domain final : public guest::Vmm {
  public:
-  // Takes up the process that libvirt has for this domain now, and notes it. It
-  // needs no answer from libvirtd, so it also works in the middle of a migration.
-  static std::unique_ptr<Domain> attach(const guest::Settings& settings,
-                                        const proto::GuestDefinition& definition,
-                                        const Path& directory);
-  // Starts an empty instance for a move.
-  static std::unique_ptr<Domain> receive(const guest::Settings& settings,
-                                         const proto::GuestDefinition& definition,
-                                         const Path& directory, std::string_view offer);
-  static std::unique_ptr<Domain> adopt(const guest::Settings& settings,
-                                       const proto::GuestDefinition& definition,
-                                       const Path& directory);  // as guest::adopt()
-  // As DomainHost::State::is_held. It does not ask libvirtd.
-  static bool is_held(const proto::LibvirtDomain& domain, const Path& directory);
-
   Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
          const Path& directory, const guest::Process& process);
+  // instances.h calls one of these two next.
+  void take_over();  // from an earlier daemon, if that has left notes
+  void begin_arrival(std::unique_ptr<Incoming> incoming);
 
   guest::Memory& memory() override { return with_annex_; }
   guest::Departure& departure() override { return outgoing_; }
@@ -57,7 +45,6 @@ class Domain final : public guest::Vmm {
   void set_undefines(bool undefines) override { undefines_ = undefines; }
 
  private:
-  void take_over();
   void try_to_activate_disks();
   void try_to_end_quiet_stop();
   // Does nothing if the process has gone, since the UUID may then name another.

@@ -135,6 +135,7 @@ void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
   memory_ = &memory;
   qemu_ = qemu;
   slices_.emplace(qemu.pid());
+  job_->prepare_anchor(qemu);
   proto::DomainAnswer answer;
   answer.set_cookie(job_->cookie());
   try {

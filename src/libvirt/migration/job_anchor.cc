@@ -2,21 +2,23 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <thread>
+#include <cstring>
+#include <utility>
 
 #include "base/error.h"
+#include "libvirt/connection/spare_threads.h"
 #include "libvirt/migration/notes.h"
 
 namespace gangway::libvirt {
 namespace {
 
-constexpr char kExtension[] = ".anchor";
-
-Path fifo_of(const std::string& uuid) { return Path(kBesideLibvirt) / (uuid + kExtension); }
+Path fifo_of(const std::string& uuid) { return Path(kBesideLibvirt) / (uuid + ".anchor"); }
+Path unused_fifo_of(const std::string& uuid) { return Path(kBesideLibvirt) / (uuid + ".unused"); }
 
 // This fails if nobody reads the FIFO.
 File open_for_writing(const std::string& uuid) {
@@ -29,7 +31,8 @@ bool tell_to_end(const File& fifo) {
   return fifo && ::write(fifo.descriptor(), lines.data(), lines.size()) > 0;
 }
 
-// The shell has both ends of the FIFO, so it reads no end of file when this daemon dies.
+// The shell has both ends of the FIFO, so it reads no end of file when this daemon dies. From
+// `socket` it reads only one line. A descriptor that waits behind that line stays open.
 pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {
   constexpr int kSocket = STDERR_FILENO + 1;
   posix_spawn_file_actions_t actions;
@@ -43,7 +46,7 @@ pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
   const std::string script =
-      fmt::format("until read -r -t 1 || [ ! -d /proc/{} ]; do :; done", qemu);
+      fmt::format("read -r <&3 && until read -r -t 1 || [ ! -d /proc/{} ]; do :; done", qemu);
   const char* words[] = {"/bin/bash",      "--norc",     "-c",   script.c_str(),
                          "gangway-anchor", uuid.c_str(), nullptr};
   char* no_environment[] = {nullptr};
@@ -57,26 +60,64 @@ pid_t start(const std::string& uuid, const File& fifo, int socket, pid_t qemu) {
   return child;
 }
 
-}  // namespace
-
-JobAnchor::JobAnchor(const std::string& uuid, int socket, pid_t qemu) {
-  end(uuid);
-  const Path path = fifo_of(uuid);
-  if (::mkfifo(path.c_str(), 0600) != 0) throw system_error("making " + path.string());
-  fifo_ = File::open(path, O_RDWR);
-  std::thread([child = start(uuid, fifo_, socket, qemu)] {
-    while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
-  }).detach();
+bool send_descriptor(const File& socket, int descriptor) {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof descriptor)] = {};
+  const msghdr message{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(sizeof descriptor);
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  return ::sendmsg(socket.descriptor(), &message, MSG_NOSIGNAL) == 1;
 }
 
-// The path may be a later anchor's by now, so the FIFO stays until end().
-JobAnchor::~JobAnchor() { tell_to_end(fifo_); }
+}  // namespace
+
+JobAnchor::JobAnchor(std::string uuid, pid_t qemu) : uuid_(std::move(uuid)) {
+  const Path path = unused_fifo_of(uuid_);
+  ::unlink(path.c_str());
+  if (::mkfifo(path.c_str(), 0600) != 0) throw system_error("making " + path.string());
+  fifo_ = File::open(path, O_RDWR);
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
+    throw system_error("starting the anchor of its job");
+  lifeline_ = File(ends[0]);
+  start_on_spare_thread([child = start(uuid_, fifo_, File(ends[1]).descriptor(), qemu)] {
+    while (::waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
+  });
+}
+
+// The path of one that has held a job may be a later anchor's by now, so it stays until end().
+JobAnchor::~JobAnchor() {
+  if (can_hold()) ::unlink(unused_fifo_of(uuid_).c_str());
+  tell_to_end(fifo_);
+}
+
+bool JobAnchor::can_hold() const {
+  struct stat own{}, named{};
+  return lifeline_ && ::fstat(fifo_.descriptor(), &own) == 0 &&
+         ::stat(unused_fifo_of(uuid_).c_str(), &named) == 0 && own.st_ino == named.st_ino;
+}
+
+void JobAnchor::hold(int socket) {
+  const File lifeline = std::exchange(lifeline_, File());
+  tell_to_end(open_for_writing(uuid_));
+  if (::rename(unused_fifo_of(uuid_).c_str(), fifo_of(uuid_).c_str()) != 0 ||
+      ::send(lifeline.descriptor(), "\n", 1, MSG_NOSIGNAL) != 1 ||
+      !send_descriptor(lifeline, socket)) {
+    throw system_error("giving its job to an anchor");
+  }
+}
 
 bool JobAnchor::exists(const std::string& uuid) { return !!open_for_writing(uuid); }
 
 bool JobAnchor::end(const std::string& uuid) {
   const bool has_ended = tell_to_end(open_for_writing(uuid));
   ::unlink(fifo_of(uuid).c_str());
+  ::unlink(unused_fifo_of(uuid).c_str());
   return has_ended;
 }
 

@@ -5,25 +5,31 @@
 namespace gangway::libvirt {
 
 // A process that keeps a domain's job if this daemon dies. libvirt ends a job when the socket of
-// its connection closes, so the anchor has that socket open, and does nothing else. It cannot keep
-// a job that this daemon ends, nor one whose libvirtd ends.
+// its connection closes, so the anchor keeps that socket open, and does nothing else. It cannot
+// keep a job that this daemon ends, nor one whose libvirtd ends.
 //
 // It is a shell that waits for a line from a FIFO, which is named by the domain's UUID. So any
 // later daemon finds it, without run_dir. It also ends within a second of QEMU, since the job would
 // keep everybody from the stopped domain too. Any thread may call, and no call waits.
 class JobAnchor {
  public:
-  // It replaces any other of that domain, or throws.
-  JobAnchor(const std::string& uuid, int socket, pid_t qemu);
+  // Starts the process, which is too slow for a pause. Until hold(), it ends with this daemon.
+  JobAnchor(std::string uuid, pid_t qemu);
   JobAnchor(const JobAnchor&) = delete;
   ~JobAnchor();
+
+  // Once. It replaces any other anchor of that domain, or throws.
+  void hold(int socket);
+  bool can_hold() const;
 
   // These are for one that an earlier daemon has left. libvirt ends the job a moment after end().
   static bool exists(const std::string& uuid);
   static bool end(const std::string& uuid);  // returns whether there was one
 
  private:
+  const std::string uuid_;
   File fifo_;
+  File lifeline_;  // until hold()
 };
 
 }  // namespace gangway::libvirt

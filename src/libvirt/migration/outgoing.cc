@@ -8,6 +8,7 @@
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/offered_xml.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
 #include "libvirt/qemu/display.h"
@@ -18,44 +19,10 @@ namespace gangway::libvirt {
 namespace {
 
 constexpr char kHasBegun[] = "has-begun-to-leave";
-constexpr char kSavedOnce[] =
-    "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if only "
-    "for a moment";
 // QEMU has this long to catch up with the guest, and the time for a slow pass over its memory.
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
-constexpr Duration kWaitForOthersJob = 10s;
-constexpr Duration kRefusalStands =
-    1min;  // then a move may try whether the policy has been changed
-
-// libvirt writes each element of its XML on a line of its own.
-std::string without_line(std::string xml, std::string_view element) {
-  const size_t begin = xml.find(element);
-  if (begin != std::string::npos) xml.erase(begin, xml.find('\n', begin) - begin);
-  return xml;
-}
-
-// The balloon's size may change at any time, and travels in the device state.
-std::string hardware_of(const std::string& xml) { return without_line(xml, "<currentMemory"); }
-
-// These machines have few devices, or do not describe them. Their state is 18 KB or more, and any
-// other's 76 KB or more.
-bool has_small_state(const std::string& xml) {
-  constexpr const char* kMachines[] = {
-      "microvm",        "isapc",         "pc-i440fx-1.",      "pc-i440fx-2.0",
-      "pc-i440fx-2.1'", "pc-i440fx-2.2", "pc-i440fx-rhel7.0", "pc-i440fx-rhel7.1"};
-  return std::ranges::any_of(kMachines, [&](const char* machine) {
-    return absl::StrContains(xml, fmt::format("machine='{}", machine));
-  });
-}
-
-// Ends a job in which nothing was done, by closing its connection. Confirm would undo a
-// `virsh suspend` that has come since Begin. `owner` must be the last pointer to the job.
-void drop_job(auto& owner, const std::string& name) {
-  owner.reset();
-  await_end_of_job(name, 10s);
-}
 
 void end_attempt(Attempt& attempt, const Hold& hold, const ImageLinks& images) {
   const bool stays_paused = attempt.cancel();
@@ -79,29 +46,6 @@ Outgoing::Outgoing(std::string uri, const proto::LibvirtDomain& domain,
       images_(images),
       throttle_(memory.process()) {}
 
-// libvirt would make Begin wait 30 s for another's job, which looks like a libvirtd that hangs.
-template <typename Job, typename... More>
-std::shared_ptr<Job> Outgoing::begin_job(const More&... more) {
-  const auto refuse_for = [&](const std::string& job) {
-    if (job.empty()) return;
-    // If libvirtd is down, its file may be out of date.
-    Connection::shared(uri_).call("beginning its migration", uuid_,
-                                  [uuid = uuid_](virConnectPtr to) { get_domain(to, uuid); });
-    throw Error(
-        Error::kConflict,
-        "libvirt has a job of the kind \"{}\" for it; let that end, or `virsh domjobabort` it",
-        job);
-  };
-  await_end_of_job(name_, kWaitForOthersJob);
-  refuse_for(lasting_job_of(name_));
-  try {
-    return std::make_shared<Job>(uri_, uuid_, more...);
-  } catch (const Error&) {
-    if (const std::string job = lasting_job_of(name_); job != "migration out") refuse_for(job);
-    throw;
-  }
-}
-
 Outgoing::LargeState Outgoing::estimate_large_state() const {
   return measure_displays(memory_.process());
 }
@@ -111,14 +55,13 @@ std::string Outgoing::begin() {
   // Its pause would be taken for a user's, and the guest would never run again.
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
   if (stalls_.were_found()) stalls_.check();  // the last job may still wait for them
-  std::unique_lock beginning(beginning_);
-  auto job = begin_job<SourceJob>();
+  auto turn = jobs_.take_turn();
+  auto job = jobs_.begin<SourceJob>();
   const std::string xml = job->xml(), cookie = job->cookie();
-  drop_job(job, name_);
-  beginning.unlock();
+  jobs_.drop(std::move(job));
+  turn.unlock();
   if (const std::string reason = why_move_must_wait(name_); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
-  check_blocks();
   with_annex_.fill_annex();
   replace_unsynced_file(notes_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
@@ -153,10 +96,10 @@ void Outgoing::accept(std::string_view answer) {
 std::optional<Duration> Outgoing::quiet_stop() {
   stalls_.check();
   cancel();
-  const std::lock_guard beginning(beginning_);
-  auto job = begin_job<SourceJob>();
+  const auto turn = jobs_.take_turn();
+  auto job = jobs_.begin<SourceJob>();
   if (!job->is_running()) {
-    drop_job(job, name_);
+    jobs_.drop(std::move(job));
     return Duration();  // QEMU waited for its I/O when it stopped it
   }
   const ShortSlices slices(memory_.process().pid());
@@ -193,10 +136,10 @@ void Outgoing::get_ready() {
 }
 
 std::shared_ptr<Attempt> Outgoing::begin_attempt() {
-  const std::lock_guard beginning(beginning_);
+  const auto turn = jobs_.take_turn();
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
-  auto begun = begin_job<Attempt>(images_, hold_);
+  auto begun = jobs_.begin<Attempt>(images_, hold_);
   const std::string xml = begun->job().xml();
   try {
     const std::string reason = hardware_of(xml) != offered_xml_
@@ -206,66 +149,30 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
     disks_.check_sizes();
     images_.keep(disks_.check_unchanged(), link_tag_);
   } catch (const Error&) {
-    drop_job(begun, name_);
+    jobs_.drop(std::move(begun));
     throw;
   }
+  begun->job().prepare_anchor(memory_.process());
   begun->start(directory_, memory_.pages() * kPageSize, prepared_cookie_);
   attempt_ = begun;
   is_approaching_ = false;
   lock.unlock();
-  check_blocks();
+  if (const std::string reason = why_blocks_are_unmovable(memory_); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
   return begun;
 }
 
 // The stream also ends when the watch has cancelled the job, which then knows the better reason.
 Error Outgoing::explain(Attempt& failed, const Error& error) {
-  note_if_lasting(error);
-  if (absl::StrContains(error.what(), "paused due to previous migration")) {
-    const std::lock_guard lock(mutex_);
-    saved_at_turn_ = count_processor_turns(memory_.process());
-    return {Error::kConflict, "{}", kSavedOnce};
-  }
+  obstacles_.note_if_lasting(error);
+  if (absl::StrContains(error.what(), "paused due to previous migration"))
+    return obstacles_.note_saved_while_suspended();
   try {
     failed.check();
   } catch (const Error& change) {
     if (change.kind() == Error::kConflict) return change;
   }
   return error;
-}
-
-void Outgoing::note_if_lasting(const Error& error) {
-  if (!absl::StartsWith(error.what(), kUnknownStream)) return;
-  const std::lock_guard lock(mutex_);
-  recent_obstacle_ = fmt::format("{}; use `virsh migrate`", error.what());
-  obstacle_stands_until_ = now() + kRefusalStands;
-}
-
-void Outgoing::check_blocks() {
-  if (std::string reason = why_blocks_are_unmovable(memory_); !reason.empty())
-    throw Error(Error::kConflict, "{}", reason);
-}
-
-// libvirt shows no difference after `virsh resume` and `virsh suspend`, but the kernel does.
-std::string Outgoing::obstacle() {
-  const std::lock_guard lock(mutex_);
-  return saved_at_turn_ == count_processor_turns(memory_.process()) ? kSavedOnce : "";
-}
-
-// The job ends with its connection, since Confirm would undo a `virsh suspend` of that moment.
-std::string Outgoing::why_libvirt_refuses() {
-  constexpr Duration kTimeout = 10s;
-  const std::lock_guard trying(trying_);
-  const std::unique_lock beginning(beginning_, std::try_to_lock);
-  if (!beginning || hold_.exists() || has_lasting_job(name_)) return "";
-  try {
-    Connection::shared(uri_).call(
-        "asking libvirt whether it can migrate", "trial of " + uuid_, kTimeout,
-        [uri = uri_, uuid = uuid_](virConnectPtr) { const SourceJob job(uri, uuid); });
-  } catch (const Error& error) {
-    return has_lasting_job(name_) ? "" : error.what();
-  }
-  await_end_of_job(name_, 2s);
-  return "";
 }
 
 std::shared_ptr<Attempt> Outgoing::attempt() {
@@ -323,7 +230,7 @@ std::string Outgoing::save_device_state() {
   try {
     saved = current->finish();
   } catch (const Error& error) {
-    note_if_lasting(error);
+    obstacles_.note_if_lasting(error);
     throw;
   }
   const bool was_running = current->check();
@@ -360,15 +267,8 @@ void Outgoing::close_latch() {
     lock.unlock();
     return on_saved();
   }
-  recent_obstacle_ =
-      "its QEMU cannot be kept from resuming, so it might run on two hosts: " + refusal;
-  obstacle_stands_until_ = now() + kRefusalStands;
-  throw Error(Error::kConflict, "{}", recent_obstacle_);
-}
-
-std::string Outgoing::recent_obstacle() {
-  const std::lock_guard lock(mutex_);
-  return now() < obstacle_stands_until_ ? recent_obstacle_ : "";
+  throw obstacles_.note("its QEMU cannot be kept from resuming, so it might run on two hosts: " +
+                        refusal);
 }
 
 // Under `mutex_`.

@@ -6,6 +6,8 @@
 #include "libvirt/checks/stalled_disks.h"
 #include "libvirt/migration/attempt.h"
 #include "libvirt/migration/hold.h"
+#include "libvirt/migration/job_starter.h"
+#include "libvirt/migration/learned_obstacles.h"
 #include "libvirt/migration/read_only_mounts.h"
 #include "libvirt/migration/resume_latch.h"
 #include "libvirt/migration/short_slices.h"
@@ -46,14 +48,9 @@ class Outgoing final : public guest::Departure {
   std::function<void()> on_saved = [] {};   // from then on, only the ledger may let it run here
   std::function<void()> on_cancel = [] {};  // must end any job that was begun since
 
-  // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
-  std::string obstacle();
-  std::string recent_obstacle();  // of its QEMU, on which a move has failed lately
+  LearnedObstacles& obstacles() { return obstacles_; }
   std::string obstacle_of_disks() const { return disks_.obstacle(); }
-
-  // Only Begin tells, as of a block job or a device that cannot migrate. So this begins a job for a
-  // moment, unless the domain has one.
-  std::string why_libvirt_refuses();
+  std::string why_libvirt_refuses() { return jobs_.why_libvirt_refuses(); }
 
   // A save adds them, and cancel() removes them too.
   void remove_read_only_mounts() const { read_only_.remove(); }
@@ -67,13 +64,9 @@ class Outgoing final : public guest::Departure {
   void abandon();
 
  private:
-  template <typename Job, typename... More>
-  std::shared_ptr<Job> begin_job(const More&... more);
   std::shared_ptr<Attempt> attempt();
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
-  void check_blocks();
-  void note_if_lasting(const Error& error);
   void open_latch();
 
   const std::string uri_;
@@ -87,6 +80,8 @@ class Outgoing final : public guest::Departure {
   const ResumeLatch latch_{uri_, uuid_, memory_.process(), notes_};
   const ImageLinks images_;
   const ReadOnlyMounts read_only_{notes_};
+  JobStarter jobs_{uri_, uuid_, name_, hold_};
+  LearnedObstacles obstacles_{memory_.process()};
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   uint64_t link_tag_ = 0;
@@ -103,16 +98,10 @@ class Outgoing final : public guest::Departure {
   // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its
   // work then begins only with approach_pause().
   std::atomic<bool> starts_late_ = false;
-  std::mutex trying_;     // keeps two dry runs from taking each other's job for a move's
-  std::mutex beginning_;  // keeps that job from making a move's Begin fail
-  std::mutex mutex_;      // for the rest
+  std::mutex mutex_;  // for the rest
   std::shared_ptr<Attempt> attempt_;
   std::optional<ShortSlices> slices_;  // from the approach to the end of the attempt
   bool is_latch_in_doubt_ = false;
-  std::string recent_obstacle_;
-  Time obstacle_stands_until_;
-  // If QEMU has saved the domain while it was suspended: as count_processor_turns() was then.
-  std::optional<uint64_t> saved_at_turn_;
 };
 
 }  // namespace gangway::libvirt

@@ -9,6 +9,8 @@
 #include <set>
 #include <thread>
 
+#include "libvirt/connection/spare_threads.h"
+
 namespace gangway::libvirt {
 namespace {
 
@@ -70,7 +72,7 @@ struct CookieOut {
 // The last reference to a connection closes it, which waits for libvirtd.
 template <typename T>
 std::shared_ptr<T> share(T* object, int (*release)(T*)) {
-  return {check(object), [release](T* last) { std::thread(release, last).detach(); }};
+  return {check(object), [release](T* last) { start_on_spare_thread([=] { release(last); }); }};
 }
 
 virDomainPtr call_finish(virConnectPtr connection, const std::string& name,
@@ -136,10 +138,13 @@ Error why_not_begun(const DomainHandle& domain) {
   return {Error::kUnknown, "{}", error.what()};
 }
 
-void try_to_anchor(std::optional<JobAnchor>& anchor, const std::string& uuid, int socket,
-                   const guest::Process& qemu) try {
-  anchor.emplace(uuid, socket, qemu.pid());
+// Without a socket, it only starts the anchor.
+void try_to_anchor(std::optional<JobAnchor>& anchor, const std::string& uuid,
+                   std::optional<int> socket, const guest::Process& qemu) try {
+  if (!anchor || !anchor->can_hold()) anchor.emplace(uuid, qemu.pid());
+  if (socket) anchor->hold(*socket);
 } catch (const std::runtime_error& error) {
+  anchor.reset();
   spdlog::warn("{}; the job would end with this daemon: uuid={}", error.what(), uuid);
 }
 
@@ -185,6 +190,10 @@ auto SourceJob::call(std::string_view doing, auto work) {
 std::string SourceJob::with_domain(std::string_view doing,
                                    const std::function<std::string(virDomainPtr)>& work) {
   return call(doing, work);
+}
+
+void SourceJob::prepare_anchor(const guest::Process& qemu) {
+  try_to_anchor(anchor_, uuid_, std::nullopt, qemu);
 }
 
 void SourceJob::outlast_daemon(const guest::Process& qemu) {
@@ -281,6 +290,10 @@ void DestinationJob::finish(std::string performed_cookie) {
         const DomainHandle domain(
             check(call_finish(prepared.connection.get(), name, cookie, /*cancelled=*/false)));
       });
+}
+
+void DestinationJob::prepare_anchor(const guest::Process& qemu) {
+  try_to_anchor(anchor_, uuid_, std::nullopt, qemu);
 }
 
 void DestinationJob::get_ready_to_finish(const guest::Process& qemu) {

@@ -45,6 +45,7 @@ class SourceJob {
 
   // Gives the job a JobAnchor, for as long as this object lasts. It only warns if it cannot.
   void outlast_daemon(const guest::Process& qemu);
+  void prepare_anchor(const guest::Process& qemu);  // makes that faster
 
   // Any other call about the domain, on this job's connection. `work` is as in Connection::call().
   std::string with_domain(std::string_view doing,
@@ -91,7 +92,8 @@ class DestinationJob {
   void finish(std::string performed_cookie);
   // For just before that. It waits until libvirtd answers, and gives the job a JobAnchor.
   void get_ready_to_finish(const guest::Process& qemu);
-  void cancel();  // in place of finish(): destroys the domain
+  void prepare_anchor(const guest::Process& qemu);  // makes that faster
+  void cancel();                                    // in place of finish(): destroys the domain
 
  private:
   struct Prepared {

@@ -9,11 +9,12 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <future>
 #include <map>
+#include <thread>
 
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
-#include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
 
 namespace gangway::libvirt {
@@ -97,10 +98,11 @@ void ReadOnlyMounts::remove() const {
   if (::access(state_->mounts.c_str(), F_OK) == 0) set(false);
 }
 
-// A thread that is late does what is wanted by then.
+// A thread that is late does what is wanted by then. It is used for nothing else, since it
+// changes its namespace.
 void ReadOnlyMounts::set(bool is_wanted) const {
   state_->is_wanted = is_wanted;
-  run_detached([state = state_, paths = OwnerLock(state_->owners).paths()] {
+  std::packaged_task<void()> change([state = state_, paths = OwnerLock(state_->owners).paths()] {
     const std::lock_guard lock(state->mutex);
     const File notes(::open(state->mounts.parent_path().c_str(), O_PATH | O_CLOEXEC));
     const Mounts listed = read_mounts(state->mounts);
@@ -114,7 +116,10 @@ void ReadOnlyMounts::set(bool is_wanted) const {
       if (!is_wanted) unmount_if_listed(path, listed);
     }
     if (!state->is_wanted) ::unlinkat(notes.descriptor(), state->mounts.filename().c_str(), 0);
-  }).wait_for(kStorageTimeout);
+  });
+  const std::future<void> changed = change.get_future();
+  std::thread(std::move(change)).detach();
+  changed.wait_for(kStorageTimeout);
 }
 
 }  // namespace gangway::libvirt

@@ -61,7 +61,7 @@ def with_gangway(plan: Plan, arguments: argparse.Namespace) -> None:
 
 
 def with_virsh(plan: Plan, host: str, logs: Path, settings: Settings) -> None:
-    """Sends this host's domains away. No two of them share a destination, if there are enough."""
+    """Sends this host's domains away. All domains are dealt to the destinations in turn."""
     scenario = plan.scenario
     hosts = [name for rack in scenario.destinations() for name in scenario.racks[rack].hosts]
     guests = sorted(scenario.leaving(), key=lambda guest: guest.host)

@@ -44,7 +44,7 @@ class Records:
 
     def answered(self, *words: str) -> list[Json]:
         asked = (call for call in self.calls if tuple(call["words"][: len(words)]) == words)
-        return [call for call in asked if call["status"] in (0, 3) and call["reply"]]
+        return [call for call in asked if call["status"] in (0, 3) and call["reply"] is not None]
 
     def outages(self, host: str) -> list[tuple[float, float]]:
         """From a boot's last sign of life to the next boot."""

@@ -76,7 +76,7 @@ def watch_forever(logs: Path, data: Path) -> None:
 
 
 def ask_libvirt(files: HostFiles) -> dict[str, list[str]]:
-    """The domains that `virsh list` gives for each filter. None on a control host."""
+    """The domains that `virsh list` gives for each filter. A control host has none."""
     filters = {
         "all": ["--all"],
         "running": ["--state-running"],

@@ -24,6 +24,11 @@ struct Options : DrainOptions {
   // a command that reboots nothing would then stop the roll. Turn it on if every host is to reboot.
   // See journal/roll.md.
   bool reboots = false;
+  std::optional<std::string> stage_cap;
+  // This saves the disks' room, and the bytes of pages that change before their drain. It is off
+  // because each drain then takes its whole time. Turn it on if your command is over in seconds.
+  // See journal/staging-control.md.
+  bool without_staging = false;
   std::vector<std::string> ran, rerun;
   std::string id;
 };
@@ -41,6 +46,8 @@ api::RollRequest roll_request_for(const Options& options) {
     throw Error(Error::kInvalid, "--host-timeout must not be 0");
   request.set_return_guests(options.brings_back);
   request.set_await_reboot(options.reboots);
+  if (options.stage_cap) request.set_stage_cap_bits_per_second(parse_bit_rate(*options.stage_cap));
+  request.set_without_staging(options.without_staging);
   request.mutable_ran()->Add(options.ran.begin(), options.ran.end());
   request.mutable_rerun()->Add(options.rerun.begin(), options.rerun.end());
   request.set_runner(random_id());
@@ -154,6 +161,11 @@ void add_start_options(CLI::App* command, Options& options) {
   add_value(command, "--rerun", "RACK", options.rerun,
             "Go on: this rack's command was cut off, has ended, and is to run again");
   add_limit_options(command, options);
+  auto* stage_cap =
+      add_value(command, "--stage-cap", "RATE", options.stage_cap,
+                "The cap at which the next rack is staged during your command (default: --cap)");
+  command->add_flag("--no-stage", options.without_staging, "Do not stage the next rack")
+      ->excludes(stage_cap);
   add_value(command, "--report", "FILE", options.report, "Write the report here, as JSON");
   command->add_flag("--dry-run", options.dry_run, "Only show what would be done");
   command->footer(

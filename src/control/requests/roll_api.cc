@@ -42,6 +42,10 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
     throw Error(Error::kInvalid, "a roll's `drain` must name no place, guest or deadline");
   drain.add_places(request.racks(0));
   draft_drain(cluster.records, cluster.settings, drain);
+  if (request.has_stage_cap_bits_per_second()) {
+    drain.set_cap_bits_per_second(request.stage_cap_bits_per_second());
+    draft_drain(cluster.records, cluster.settings, drain);
+  }
   return request;
 }
 

@@ -6,6 +6,7 @@
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/hosts_back.h"
+#include "control/roll/staging_ahead.h"
 
 namespace gangway::control {
 namespace {
@@ -110,6 +111,7 @@ Task<> Roller::take_over(api::RollRequest request) {
 
 Task<> Roller::cancel() {
   if (!is_open(roll_)) co_return;
+  co_await cancel_stagings(coordinator_, roll_, actor_);
   roll_.set_state(Roll::CANCELLED);
   co_await save(listed(roll_.request().racks()), "cancelled");
 }
@@ -131,6 +133,7 @@ Task<> Roller::advance(api::AdvanceRoll request) {
   for (Rack& rack : *roll_.mutable_racks()) {
     if (is_at(rack, Rack::DRAINING)) co_await follow_drain(rack);
   }
+  co_await stage_ahead(request);
   // This comes last, and is for one rack, so that nothing delays the reply once that is found safe.
   for (Rack& rack : *roll_.mutable_racks()) {
     if ((is_at(rack, Rack::DRAINED) || is_at(rack, Rack::RUNNING)) &&
@@ -138,6 +141,23 @@ Task<> Roller::advance(api::AdvanceRoll request) {
       co_await allow_command(rack);
     }
   }
+}
+
+// The uplinks are idle from the start of the last command until the racks take guests again.
+Task<> Roller::stage_ahead(const api::AdvanceRoll& request) {
+  if (roll_.state() != Roll::RUNNING || roll_.request().without_staging()) co_return;
+  double longest = 0;
+  bool is_at_work = false;
+  for (const Rack& rack : roll_.racks()) {
+    longest = std::max(longest, rack.drain_seconds());
+    if (rack.step() == Rack::WAITING || rack.step() == Rack::DONE) continue;
+    is_at_work = rack.step() == Rack::RUNNING
+                     ? has(request.running(), rack.name())
+                     : rack.step() == Rack::BOOTING || rack.step() == Rack::CHECKING;
+    if (!is_at_work) co_return;
+  }
+  if (!is_at_work || !why_too_late(roll_, longest).empty()) co_return;
+  if (co_await stage_next_racks(coordinator_, roll_, actor_)) co_await save("", "");
 }
 
 Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
@@ -321,7 +341,8 @@ Task<> Roller::stop(Rack& rack, Roll::Cause cause, std::string reason) {
     roll_.set_cause(cause);
     roll_.set_stopped_because(fmt::format("{}: {}", rack.name(), reason));
   }
-  return save(rack.name(), "stopped: " + reason);
+  if (cause == Roll::WINDOW) co_await cancel_stagings(coordinator_, roll_, actor_);
+  co_await save(rack.name(), "stopped: " + reason);
 }
 
 // It takes its turn, so an uncordon either sees the new step or is seen by the next check.

@@ -31,6 +31,7 @@ class Roller {
   using Rack = api::Roll::Rack;
 
   Task<> start_next_racks();
+  Task<> stage_ahead(const api::AdvanceRoll& request);
   Task<std::string> why_window_is_missed(api::DrainRequest next);
   Task<> note_outcome(api::AdvanceRoll::Outcome outcome);
   Task<> follow_drain(Rack& rack);

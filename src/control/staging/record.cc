@@ -92,6 +92,12 @@ bool adopt_staging(const Records& records, DrainRecord& draft) {
   return true;
 }
 
+void cancel_staging(const Records& records, const std::string& id, etcd::Transaction& transaction) {
+  DrainRecord record = *records.ledger.drains.find(id);
+  record.set_state(DrainRecord::CANCELLING);
+  records.ledger.drains.put(transaction, id, records.ledger.drains.revision(id), record);
+}
+
 void cancel_overtaken_stagings(const Records& records, const DrainRecord& drain,
                                etcd::Transaction& transaction) {
   constexpr size_t kMost = 8;  // a transaction's keys are limited; any others expire
@@ -100,9 +106,7 @@ void cancel_overtaken_stagings(const Records& records, const DrainRecord& drain,
     const std::string& id = other->gang().id();
     const size_t emptied = count_emptied_places(records, drain, other->staging());
     if (id == drain.gang().id() || std::cmp_less(emptied, other->staging().places_size())) continue;
-    DrainRecord record = *other;
-    record.set_state(DrainRecord::CANCELLING);
-    records.ledger.drains.put(transaction, id, records.ledger.drains.revision(id), record);
+    cancel_staging(records, id, transaction);
     if (++cancelled == kMost) return;
   }
 }

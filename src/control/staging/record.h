@@ -25,6 +25,7 @@ std::vector<const proto::DrainRecord*> stagings_touching(const Records& records,
 // returns false unless the drain empties a whole place of one: the pages of a rack must not be
 // erased for the drain of a single host.
 bool adopt_staging(const Records& records, proto::DrainRecord& draft);
+void cancel_staging(const Records& records, const std::string& id, etcd::Transaction& transaction);
 // Cancels the other stagings whose places this drain empties.
 void cancel_overtaken_stagings(const Records& records, const proto::DrainRecord& drain,
                                etcd::Transaction& transaction);

@@ -54,6 +54,44 @@ class RollTest : public CoordinatorTest {
   std::vector<std::string> commands_;
 };
 
+TEST_F(RollTest, TheNextRackIsStagedIntoThoseThatAreDoneWhileTheCommandRuns) {
+  test([&]() -> Task<> {
+    const std::vector<std::string> order{"r3", "r2", "r1"};
+    co_await start_client(order);
+    for (; commands_.size() < 2; co_await sleep(10ms)) co_await advance();
+    const auto outcomes = next_.outcomes();
+    next_.clear_outcomes();
+    co_await advance();
+    const std::string staging = roll_.racks(2).staging();
+    co_await eventually(
+        [&] { return coordinator().reconciler()->progress(staging).staged().ready(); });
+    *next_.mutable_outcomes() = outcomes;
+    co_await advance_to_the_end();
+    EXPECT_THAT(roll_.racks(2).drains(), ElementsAre(staging));
+    EXPECT_EQ(guests_in("r3"), 12);
+  });
+}
+
+TEST_F(RollTest, ItsStagingIsCancelledWithItAndCanBeLeftOut) {
+  test([&]() -> Task<> {
+    const std::vector<std::string> order{"r3", "r1"};
+    request_.set_return_guests(true);
+    for (const bool without : {true, false}) {
+      request_.set_without_staging(without);
+      co_await start_client(order);
+      for (commands_.clear(); commands_.empty(); co_await sleep(10ms)) co_await advance();
+      next_.clear_outcomes();
+      co_await advance();
+      const Names& open = coordinator().records().open_stagings();
+      EXPECT_EQ(open.empty(), without);
+      api::RollId id;
+      id.set_id(roll_.id());
+      co_await rolls().cancel(id, "ada");
+      co_await eventually([&] { return open.empty(); });
+    }
+  });
+}
+
 TEST_F(RollTest, FortyFullRacksTakeLittleMoreThanOneMoveForEachGuest) {
   test([&]() -> Task<> {
     for (const std::string& rack : all_) co_await cordon(rack);

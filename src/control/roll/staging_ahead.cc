@@ -1,0 +1,69 @@
+#include "control/roll/staging_ahead.h"
+
+#include "control/reconciler.h"
+#include "control/requests/staging_api.h"
+#include "control/staging/record.h"
+#include "page/digest.h"
+
+namespace gangway::control {
+namespace {
+
+using api::Roll;
+
+// Unless they return, guests are to go to racks that are done. Those that find no room there now
+// will go to the racks that are being worked on, and cannot be staged.
+api::StageRequest request_for(const Roll& roll, const std::string& rack) {
+  const api::RollRequest& asked = roll.request();
+  api::StageRequest request;
+  request.add_places(rack);
+  for (const Roll::Rack& other : roll.racks()) {
+    if (other.step() == Roll::Rack::DONE && !asked.return_guests()) request.add_to(other.name());
+  }
+  if (asked.drain().has_cap_bits_per_second())
+    request.set_cap_bits_per_second(asked.drain().cap_bits_per_second());
+  if (asked.has_stage_cap_bits_per_second())
+    request.set_cap_bits_per_second(asked.stage_cap_bits_per_second());
+  if (asked.drain().has_cpu_cores()) request.set_cpu_cores(asked.drain().cpu_cores());
+  request.set_reason("roll " + roll.id());
+  request.set_request_id(page::hash_text(roll.id() + rack));
+  return request;
+}
+
+}  // namespace
+
+Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string actor) {
+  bool has_started = false;
+  uint32_t next = 0;
+  for (Roll::Rack& rack : *roll.mutable_racks()) {
+    if (rack.step() != Roll::Rack::WAITING || next++ >= roll.request().at_once()) continue;
+    const api::StageRequest request = request_for(roll, rack.name());
+    proto::DrainRecord drain;
+    drain.add_places(rack.name());
+    const auto is_anothers = [&](const auto* open) { return open->reason() != request.reason(); };
+    if (!rack.staging().empty() || (request.to().empty() && !roll.request().return_guests()) ||
+        coordinator.records().guests_in(drain).empty() ||
+        std::ranges::any_of(stagings_touching(coordinator.records(), drain), is_anothers)) {
+      continue;
+    }
+    api::Drain staging;
+    StagingApi stagings(coordinator);
+    if (co_await try_await(stagings.start(request, actor), staging)) continue;
+    rack.set_staging(staging.id());
+    has_started = true;
+  }
+  co_return has_started;
+}
+
+Task<> cancel_stagings(Coordinator& coordinator, Roll roll, std::string actor) {
+  const auto reconciler = coordinator.reconciler();
+  const Records& records = coordinator.records();
+  for (const Roll::Rack& rack : roll.racks()) {
+    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+      if (records.open_stagings().contains(rack.staging()))
+        cancel_staging(records, rack.staging(), transaction);
+      return Event{actor, "staging", rack.name(), rack.staging(), "cancelled with its roll"};
+    });
+  }
+}
+
+}  // namespace gangway::control

@@ -80,7 +80,7 @@ add_library(simulated_racks STATIC support/simulated_racks.cc support/simulated_
 target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_racks PUBLIC gangway_ledger gangway_ca)
 target_precompile_headers(simulated_racks REUSE_FROM gangway_base)
-target_link_libraries(control_integration_test simulated_racks)
+target_link_libraries(control_integration_test simulated_racks gangway_agent)
 
 add_library(memory_ledger STATIC support/memory_ledger.cc)
 target_include_directories(memory_ledger PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})

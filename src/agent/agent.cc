@@ -87,6 +87,7 @@ Agent::Agent(net::Network& network, Settings settings)
   });
   serve_off_rack_copies(vault_, member_);
   route(network.router());
+  if (domains_ && settings_.nova) domains_->add_nova(*settings_.nova);
   if (domains_) domains_->route(member_, settings_.answer_key);
   ledger_.former_names = note_name(settings_.data_dir / "names", network.identity().name, vault_);
   ledger_.stored_gangs = [this] {

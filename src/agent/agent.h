@@ -26,6 +26,7 @@ struct Settings {
   std::shared_ptr<guest::DomainHost> libvirt;  // null if this host's domains are not to be moved
   Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
   HookSettings hooks;
+  std::optional<nova::HostSettings> nova;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional
   decltype(&make_gauges) gauges = make_gauges;  // which take the whole process for this one host
   // For dedup::CacheBudget. Without the callback, the cache borrows no memory.

@@ -118,6 +118,11 @@ Task<> Moves::send_locked(GuestReconciler::Slot& slot, const move::Redirect& red
       return domains_->fence_source(order, *domain, instance->instance());
     };
     sender.before_root = [&] { return domains_->check_unchanged(*domain); };
+    if (const auto& use = domain->nova) {
+      sender.on_resumed = use->note_arrival;
+      use->cancel = slot.move->cancel;
+      if (!use->reason.empty()) sender.cancel(use->reason);
+    }
   }
   co_await leave(sender, order.guest(), instance);
 }

@@ -9,6 +9,8 @@
 
 namespace gangway::control {
 
+class Nova;
+
 // The state that all parts of the coordinator share in one term: the ledger, the racks' reports,
 // and the room that is reserved for guests whose records do not show it yet. Loop only.
 class ClusterView {
@@ -33,6 +35,7 @@ class ClusterView {
   LibvirtHosts libvirt{records, racks};
   Fencing fencing{records, term, racks, network};
   Inventory inventory{records, term, racks, fencing};
+  std::shared_ptr<Nova> nova;  // null without Settings::nova
 
   // Whether all racks and hosts that will answer promptly have told this term what they have.
   bool is_polled() const { return racks.all_polled() && inventory.is_loaded(); }

@@ -150,20 +150,24 @@ std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const 
   all[self].set_member_address(own_settings_.member_address);
   all[self].set_rack(own_settings_.rack);
   all[self].set_copies(own_settings_.copies);
+  all[self].set_has_nova(own_settings_.nova.has_value());
   return all;
 }
 
 std::vector<std::string> Coordinator::differing_settings() const {
   std::vector<std::string> copies, differing;
   bool copies_differ = false;
+  std::map<bool, Names> by_nova;
   for (const auto& [name, each] : all_settings()) {
     copies.push_back(fmt::format("{} on {}", each.copies(), name));
     copies_differ |= each.copies() != settings_.copies;
+    by_nova[each.has_nova()].insert(name);
   }
   if (copies_differ) {
     differing.push_back(
         fmt::format("control.copies is {}; the highest counts", fmt::join(copies, ", ")));
   }
+  if (by_nova.size() > 1) differing.push_back("there is no [nova] on " + listed(by_nova[false]));
   return differing;
 }
 

@@ -4,6 +4,7 @@
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
+#include "control/nova/hooks.h"
 #include "control/requests/accepted_store.h"
 #include "control/staging/record.h"
 
@@ -47,6 +48,7 @@ void Reconciler::step(Changes changes) {
   cluster.racks.step(changes);
   cluster.fencing.step(changes);
   cluster.inventory.step(changes);
+  step_nova(cluster, changes);
   step_drains(changes);
   if (!changes.hosts.empty()) reserves_.reset();
   sync_racks();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "etcd/client.h"
+#include "nova/settings.h"
 
 namespace gangway::control {
 
@@ -19,6 +20,7 @@ struct Settings {
   // may ask for more copies. The coordinator sets it.
   std::string unknown;
   std::string member_address;  // this host's entry of store_members; empty with an external store
+  std::optional<nova::CloudSettings> nova;
 };
 
 }  // namespace gangway::control

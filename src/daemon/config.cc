@@ -116,7 +116,7 @@ std::string read_own_address(const ConfigTable& root) {
 GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
-                   "hooks", "log", "staging_disk"});
+                   "hooks", "nova", "log", "staging_disk"});
   GuestHostConfig host{.control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = read_memory(root),
                        .run_dir = root.path("run_dir")};
@@ -131,6 +131,13 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
   if (root.has("hooks")) {
     host.hooks = read_hooks(root.table("hooks"));
     if (host.guests.libvirt_uri.empty()) root.reject("hooks", "need guests.libvirt_uri");
+  }
+  // [nova] makes Nova's instances movable. It is off because it needs Gangway's driver in
+  // nova-compute. Set it on each compute host and each control host of a cloud. See
+  // journal/nova.md.
+  if (root.has("nova")) {
+    host.nova = nova::read_host_settings(root.table("nova"));
+    if (host.guests.libvirt_uri.empty()) root.reject("nova", "needs guests.libvirt_uri");
   }
   if (root.has("log")) {
     const ConfigTable log = root.table("log");
@@ -160,7 +167,7 @@ etcd::Members read_members(const ConfigTable& store) {
 
 ControlHostConfig read_control_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "data_dir", "boot_id_file", "failure_timeout",
-                   "daemon_memory", "tls", "log", "control", "store"});
+                   "daemon_memory", "tls", "log", "control", "store", "nova"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const ConfigTable control = root.table("control");
   if (control.has("power_probe")) {
@@ -190,6 +197,7 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   host.coordinator.store_members = host.members;
   if (!host.external_store) host.coordinator.member_address = host.members.at(root.name("name"));
   if (root.has("rack")) host.coordinator.rack = root.name("rack");
+  if (root.has("nova")) host.coordinator.nova = nova::read_cloud_settings(root.table("nova"));
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   return host;
 }

@@ -23,6 +23,7 @@ struct GuestHostConfig {
   guest::Settings guests;
   Path unmanaged_libvirt;  // as in agent::Settings
   agent::HookSettings hooks;
+  std::optional<nova::HostSettings> nova;
 };
 
 struct ControlHostConfig {

@@ -64,6 +64,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
        .unmanaged_libvirt = host.unmanaged_libvirt,
        .hooks = host.hooks,
+       .nova = host.nova,
        .cpu_limiter = &cpu_limiter(),
        .cache_bytes = config.daemon_memory / 4,
        .on_cache_borrowed = limit_memory,

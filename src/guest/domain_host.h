@@ -114,6 +114,20 @@ class DomainHost {
   // It does not throw.
   virtual void tidy_disks(const proto::LibvirtDomain&) {}
 
+  // ---- For a manager that takes part in a move
+
+  // At the source. Throws if the guest would have other hardware under that XML. Returns it as
+  // libvirt would offer it, and makes it the definition in `saved`.
+  virtual std::string check_destination_xml(const std::string& /*uuid*/, const std::string& xml,
+                                            proto::SavedDomain& /*saved*/) {
+    return xml;
+  }
+  // At the destination. The domain may use these too, while the result lives. It does not block.
+  struct Prepared {
+    std::vector<std::string> taps, writes, reads;
+  };
+  virtual std::shared_ptr<void> allow(const std::string& /*uuid*/, const Prepared&) { return {}; }
+
   // ---- Definitions. Each change is synced. All but define() do nothing if there is no such
   // domain.
 

@@ -38,6 +38,8 @@ class Departure {
   };
   virtual LargeState estimate_large_state() const { return {}; }
 
+  // From now on begin() offers a manager's XML, and throws unless the domain's is still `source`.
+  virtual void replace_xml(const std::string& /*source*/, const std::string& /*destination*/) {}
   // Starts a move, and returns what the destination needs in order to start its instance.
   virtual std::string begin() { return ""; }
   virtual void accept(std::string_view /*answer*/) {}

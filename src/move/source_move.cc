@@ -308,6 +308,7 @@ Task<> SourceMove::finalize(Switchover& switchover) {
     times.set_destination_verified_us(times.root_sent_us() + finalized.verified_us());
     times.set_store_us(std::min(finalized.store_us(), times.resumed_us()));
     *times.mutable_destination() = bounded(finalized.verification());
+    if (on_resumed) on_resumed();
     log_pause();
   } catch (const Error& error) {
     // Each such refusal costs the guest a pause, so only a few other hosts are tried.

@@ -44,6 +44,8 @@ class SourceMove {
   // Optional. It runs in the pause, just before the root is sent. If it throws, the move is
   // aborted.
   std::function<Task<>()> before_root;
+  // Optional. The destination has said that the guest runs there.
+  std::function<void()> on_resumed;
 
  private:
   enum class Phase {

@@ -77,6 +77,7 @@ struct Problem {
     uint64_t vcpus = 0;                     // of its guests
     uint64_t max_vcpus = UINT64_MAX;
     PagePools free_pools;
+    std::map<int, int64_t> stocks;  // what it has beyond each of `usual_stocks`
   };
   struct Mover {
     int source_rack = 0;
@@ -90,16 +91,18 @@ struct Problem {
     std::vector<int>
         failed_on;  // hosts, once for each failure; it goes there only as a last resort
     uint32_t vcpus = 0;
-    bool needs_own_rack = false;  // among the movers of its group
-    PagePools huge;               // a part of its memory
-    int staged_rack = kNowhere;   // its pages are staged there
-    int staged_host = kNowhere;   // likewise, unless that host takes no guests now
+    bool needs_own_rack = false;   // among the movers of its group
+    PagePools huge;                // a part of its memory
+    std::map<int, int64_t> takes;  // of its host's stocks
+    int staged_rack = kNowhere;    // its pages are staged there
+    int staged_host = kNowhere;    // likewise, unless that host takes no guests now
   };
 
   std::vector<Rack> racks;  // sources and destinations
   std::vector<Host> hosts;
   std::vector<Mover> movers;
-  Flows promised;  // what moves outside this problem have yet to send
+  std::vector<int64_t> usual_stocks;  // of a host: whatever else a manager counts
+  Flows promised;                     // what moves outside this problem have yet to send
   proto::Gang::Dedup dedup = proto::Gang::RACK;
 };
 

@@ -20,11 +20,21 @@ class Room {
   const std::vector<int>& hosts_of(int rack) const { return by_rack_[rack]; }
   uint64_t free_memory(int host) const { return hosts_[host].free_memory; }
 
+  int lacking_stock(int mover, int host) const {  // or kNowhere
+    for (const auto& [stock, amount] : problem_.movers[mover].takes) {
+      const auto own = hosts_[host].stocks.find(stock);
+      const int64_t more = own != hosts_[host].stocks.end() ? own->second : 0;
+      if (problem_.usual_stocks[stock] + more < amount) return stock;
+    }
+    return kNowhere;
+  }
+
   bool fits(int mover, int host) const {
     const auto& guest = problem_.movers[mover];
     const auto& room = hosts_[host];
     if (room.free_memory < guest.memory || room.vcpus + guest.vcpus > room.max_vcpus) return false;
     if (!room.free_pools.has_room_for(guest.memory, guest.huge)) return false;
+    if (lacking_stock(mover, host) != kNowhere) return false;
     if (guest.needs_own_rack && std::ranges::count(rack_groups_[room.rack], guest.group) > 0)
       return false;
     const double disk = guest.content->disk_bytes();
@@ -40,6 +50,7 @@ class Room {
     hosts_[host].free_memory -= guest.memory;
     hosts_[host].vcpus += guest.vcpus;
     hosts_[host].free_pools.take(guest.memory, guest.huge);
+    for (const auto& [stock, amount] : guest.takes) hosts_[host].stocks[stock] -= amount;
     if (guest.needs_own_rack) rack_groups_[hosts_[host].rack].push_back(guest.group);
     add_disk(host, -guest.content->disk_bytes());
     if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
@@ -50,6 +61,7 @@ class Room {
     hosts_[host].free_memory += guest.memory;
     hosts_[host].vcpus -= guest.vcpus;
     hosts_[host].free_pools.take(guest.memory, guest.huge, -1);
+    for (const auto& [stock, amount] : guest.takes) hosts_[host].stocks[stock] += amount;
     if (guest.needs_own_rack) std::erase(rack_groups_[hosts_[host].rack], guest.group);
     add_disk(host, guest.content->disk_bytes());
     if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);

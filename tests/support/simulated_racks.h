@@ -31,6 +31,7 @@ class SimulatedRacks {
   struct Libvirt {
     std::map<std::string, proto::Inventory::Domain> domains;  // by UUID
     std::vector<proto::Inventory::Fence> fences;
+    proto::Inventory::Nova nova;
     std::string has_just_lost;  // a UUID, whenever it is asked
     bool is_mute = false;       // it gives no list
     bool hangs = false;         // on each question about needs
@@ -41,6 +42,8 @@ class SimulatedRacks {
   };
   Task<> add_libvirt(std::string host);
   Task<> listen_for_settle(std::string name);  // its address answers from now on
+  net::Router& router_of(const std::string& host) { return hosts_.at(host).listener->router(); }
+  ledger::Client& ledger_of(const std::string& host) { return *awake(host).ledger; }
   Libvirt& libvirt(const std::string& host) { return hosts_.at(host).libvirt.value(); }
   // Returns its definition. Domains with the same number have the same UUID.
   proto::GuestDefinition& start_domain(const std::string& host, const std::string& name,

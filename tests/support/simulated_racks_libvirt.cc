@@ -62,6 +62,7 @@ proto::Inventory SimulatedRacks::inventory_of(const std::string& host) const {
   if (!libvirt) return inventory;
   for (const auto& [uuid, domain] : libvirt->domains) *inventory.add_domains() = domain;
   inventory.mutable_fences()->Add(libvirt->fences.begin(), libvirt->fences.end());
+  if (!libvirt->nova.host().empty()) *inventory.mutable_nova() = libvirt->nova;
   inventory.set_digest(std::hash<std::string>()(inventory.SerializeAsString()) | 1);
   if (!libvirt->has_just_lost.empty())
     (*inventory.mutable_left_ms_ago())[libvirt->has_just_lost] = 0;

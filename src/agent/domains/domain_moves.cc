@@ -1,5 +1,6 @@
 #include "agent/domains/domain_moves.h"
 
+#include "agent/nova/nova_host.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::agent {
@@ -34,6 +35,8 @@ Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order)
   if (!ledger::answers_to(definition, order.guest()))
     throw Error(Error::kNotFound, "the domain has another name now");
   definition.set_name(order.guest());
+  if (ledger::has_driver(definition))
+    leaving.nova = co_await parts_.nova->prepare_to_leave(order, leaving.found.saved);
   co_return leaving;
 }
 
@@ -41,6 +44,7 @@ Task<std::string> DomainMoves::fence_source(const proto::MoveOrder& order, const
                                             InstanceId instance) {
   const auto& [definition, saved, stamp] = leaving.found;
   if (std::string reason = ledger::why_it_must_stay(definition); !reason.empty()) co_return reason;
+  if (leaving.nova && leaving.nova->fault) throw Error(*leaving.nova->fault);
   // It may have a new disk, say, that the destination cannot reach.
   if (definition.libvirt().digest() != order.domain_digest())
     throw Error(Error::kConflict, "the domain has changed since its destination was chosen");
@@ -101,6 +105,10 @@ Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& 
     if (earlier->vmm().is_alive())
       throw Error(Error::kConflict, "the destination already has an instance of that guest");
     co_await parts_.guests.forget(earlier);
+  }
+  if (domain.manager() == ledger::kNova && parts_.nova != nullptr) {
+    const auto prepared = co_await parts_.nova->prepare_to_arrive(domain.uuid());
+    claim = std::make_shared<std::array<Inventory::Claim, 2>>(std::array{claim, prepared});
   }
   co_return claim;
 }

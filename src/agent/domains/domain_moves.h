@@ -11,6 +11,7 @@
 #pragma once
 
 #include "agent/domains/settler.h"
+#include "agent/nova/claims.h"
 
 namespace gangway::agent {
 
@@ -21,7 +22,8 @@ class DomainMoves {
 
   struct Leaving {
     Inventory::Claim claim;
-    Inventory::Description found;  // under the order's name
+    Inventory::Description found;           // under the order's name
+    std::shared_ptr<NovaClaims::Use> nova;  // null unless Nova manages it
   };
   Task<Leaving> prepare_to_leave(proto::MoveOrder order);
   // Returns why the domain must stay, or an empty text. It throws if another attempt may succeed.

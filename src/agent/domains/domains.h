@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/domains/domain_moves.h"
+#include "nova/settings.h"
 #include "rack/member.h"
 
 namespace gangway::agent {
@@ -14,6 +15,7 @@ class Domains {
       : parts_{ledger, guests, Libvirt(host), MoveFiles(host.moves_dir()),
                MoveHooks(std::move(hooks))} {}
 
+  void add_nova(const nova::HostSettings& settings);  // before the next
   void route(rack::Member& member, const std::string& answer_key);
   void watch(rack::Member& member);  // once the guests are adopted
   MoveFiles& files() { return parts_.files; }
@@ -39,6 +41,7 @@ class Domains {
   DomainParts parts_;
   Libvirt& libvirt_ = parts_.libvirt;
   DomainMoves moves_{parts_};
+  std::shared_ptr<NovaHost> nova_;
   std::map<std::string, Semaphore> labelling_;  // by UUID
 };
 

@@ -164,6 +164,7 @@ Task<std::optional<Inventory::Description>> Inventory::describe(std::string uuid
   auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
   if (found) {
     found->definition.set_name(ledger::guest_name(found->definition.libvirt()));
+    if (amend) amend(found->definition);
     set_digest(*found);
   }
   if (const auto entry = entries_.find(uuid); entry != entries_.end()) {
@@ -195,8 +196,8 @@ Task<> Inventory::track(proto::GuestDefinition definition) {
     });
     if (!runs) co_return;
   }
-  // A manager's domain is only listed. Its tenant is not known, so it lends no pages.
-  if (definition.libvirt().manager().empty() &&
+  // Another manager's domain is only listed. Its tenant is not known, so it lends no pages.
+  if ((definition.libvirt().manager().empty() || ledger::has_driver(definition)) &&
       instance->pause() != guest::LocalGuest::Pause::kNone)
     instance->note_running();
 }
@@ -249,6 +250,7 @@ proto::Inventory Inventory::current() const {
     pool.set_page_bytes(page_bytes);
     pool.set_bytes(std::max<int64_t>(bytes, 0));
   }
+  if (!nova.host().empty()) *inventory.mutable_nova() = nova;
   inventory.set_digest(page::hash_text(inventory.SerializeAsString()) | 1);
   for (const auto& [uuid, at] : seen_at_) {
     if (!entries_.contains(uuid)) (*inventory.mutable_left_ms_ago())[uuid] = (now() - at) / 1ms;

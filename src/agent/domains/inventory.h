@@ -41,6 +41,10 @@ class Inventory {
   // present memory, and the result has its name and digest. Throws if it does not run here.
   Task<Description> describe_to_leave(std::string uuid);
 
+  // For a host with Nova: its names there, and what it changes in each description.
+  proto::Inventory::Nova nova;
+  std::function<void(proto::GuestDefinition&)> amend;
+
  private:
   struct Entry {
     guest::DomainHost::Listed listed;

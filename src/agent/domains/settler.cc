@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/nova/nova_host.h"
 #include "move/destination_move.h"
 #include "move/recovery.h"
 
@@ -296,6 +297,8 @@ Task<> Settler::release(bool start) {
       instance_->note_running();
       co_await move::report_outlasting_pause(parts_.ledger.unfenced(), *instance_, directory_);
     }
+    if (parts_.nova != nullptr)
+      co_await parts_.nova->claims().note_outcome(domain_.uuid(), /*has_moved=*/!has_won);
     const std::string host = runs ? record_->owner() : "";
     co_await parts_.hooks.after_move(file_, host);
   }

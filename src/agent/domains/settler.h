@@ -7,6 +7,8 @@
 
 namespace gangway::agent {
 
+class NovaHost;
+
 // What the parts of a host with libvirt share. It lives as long as the loop runs.
 struct DomainParts {
   ledger::FencedLedgerClient& ledger;
@@ -16,6 +18,7 @@ struct DomainParts {
   MoveHooks hooks;
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
+  NovaHost* nova = nullptr;  // if its configuration has a [nova]
   std::set<MoveId>
       disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
 };

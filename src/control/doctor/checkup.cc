@@ -3,6 +3,7 @@
 #include <ranges>
 #include "control/doctor/group_rules.h"
 
+#include "control/nova/hooks.h"
 #include "control/reconciler.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
@@ -38,6 +39,8 @@ class Checkup {
     co_await checks.join();
     check_host_uuids();
     for (const proto::Finding& finding : find_broken_rules(records_)) add(finding, "");
+    for (const proto::Finding& finding : co_await examine_nova(cluster_))
+      add(finding, finding.hosts(0));
 
     report_.mutable_places()->Add(places.begin(), places.end());
     for (const auto& [key, named] : findings_) {

@@ -179,7 +179,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   for (auto next = source.queue.begin(); next != source.queue.end();) {
     LeavingGuest& entry = **next;
     if (entry.stage == Stage::kOrdered &&
-        (!is_possible(entry, entry.destination) || has_old_rules(entry)))
+        (!is_possible(entry, entry.destination) || has_old_rules(entry) || entry.awaits_manager()))
       withdraw(entry);
     if (entry.stage == Stage::kOrdered) {
       source.ordered.push_back(&entry);
@@ -226,7 +226,7 @@ bool Dispatcher::may_act_on_old_rules() const {
 }
 
 bool Dispatcher::is_due(const LeavingGuest& entry) const {
-  return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
+  return entry.stage == Stage::kWaiting && !entry.awaits_manager() && !entry.retry.given_up() &&
          now() >= entry.retry.not_before && is_possible(entry, entry.destination) &&
          !cluster_.has_yet_to_settle(entry.name, entry.source) &&
          !cluster_.has_yet_to_settle(entry.name, entry.destination) &&
@@ -272,6 +272,7 @@ bool Dispatcher::order(LeavingGuest& entry) {
 // Without an index of the rack's pages, a redirected move would send them all again.
 bool Dispatcher::send_to(LeavingGuest& entry, const std::string& host) {
   if (entry.redirect || !is_possible(entry, host)) return false;
+  if (entry.manager >= LeavingGuest::Manager::kBusy) return false;
   if (entry.stage != Stage::kMoving) {
     if (!cluster_.has_disks_for(host, copies_of(entry), disk_bytes(entry))) return false;
     if (entry.stage == Stage::kOrdered) withdraw(entry);

@@ -1,4 +1,5 @@
 #include "control/drain/drain.h"
+#include "control/nova/hooks.h"
 
 namespace gangway::control {
 
@@ -15,6 +16,7 @@ void Drain::step(const Changes& changes) {
     if (std::ranges::none_of(records.hosts_in(rack), is_drained)) state_.entered.insert(rack);
   }
   replanner_.step(state_.follow(changes));
+  ask_nova_ahead(state_);
   rebalancer_.step();
   dispatcher_.step();
   if (changes.places || changes.drains) state_.forecast.rebase();

@@ -38,6 +38,11 @@ struct LeavingGuest {
   std::string pause_unfit;     // why its pause cannot fit, if it cannot
   std::optional<Time> pause_unfit_since;
 
+  // Whether its manager has prepared that destination: see control/nova/hooks.h.
+  enum class Manager { kNone, kUnasked, kBusy, kReady };
+  Manager manager = Manager::kNone;
+  bool awaits_manager() const { return manager == Manager::kUnasked || manager == Manager::kBusy; }
+
   // While it is ordered.
   proto::MoveOrder order;
   ClusterView::Reservation reservation;

@@ -2,6 +2,7 @@
 
 #include "control/drain/forecast.h"
 #include "control/drain/planner.h"
+#include "control/nova/limits.h"
 #include "ledger/rules/staging.h"
 
 namespace gangway::control {
@@ -28,6 +29,10 @@ void check_hosts(const Plan& plan, HostChecks& checks) {
 }
 
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {
+  if (cluster.nova) {
+    const auto names = request.waiting | std::views::transform(&PlanRequest::Waiting::guest);
+    co_await NovaLimits::fetch(cluster, {names.begin(), names.end()});
+  }
   Plan plan = co_await place_guests(cluster, survey, request);
   HostLoad load;
   for (const Plan::Step& step : plan.steps) {

@@ -3,6 +3,7 @@
 #include "base/pool.h"
 #include "control/drain/numbering.h"
 #include "control/drain/routes.h"
+#include "control/nova/limits.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
 #include "ledger/rules/staging.h"
@@ -62,7 +63,7 @@ class Planner {
       totals.set_core_bytes(totals.core_bytes() + placed.core_bytes);
       totals.set_similarity_bytes(totals.similarity_bytes() + placed.similarity_bytes);
     }
-    for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
+    for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover, placement));
     plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
     add_totals(placement, plan.totals);
     return plan;
@@ -223,8 +224,10 @@ class Planner {
     std::string reason = ledger::why_it_must_stay(guest.definition());
     const Fit& fit = reason.empty() ? fit_of(guest.definition()) : fits_anywhere_;
     if (reason.empty()) reason = fit.obstacle;
-    if (reason.empty()) return false;
-    unfit_.push_back({.move = refused_move(guest, reason), .may_fit_later = !fit.unsure.empty()});
+    const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, permitted_)
+                                                : NovaLimits::Refusal{reason, !fit.unsure.empty()};
+    if (why.empty()) return false;
+    unfit_.push_back({.move = refused_move(guest, why), .may_fit_later = may_pass});
     return true;
   }
 
@@ -264,6 +267,7 @@ class Planner {
       mover.content = std::make_shared<Content>(std::move(raw));
     }
     problem_.movers.push_back(std::move(mover));
+    nova_.add_to(problem_, hosts_, guest);
     movers_.add(waiting.guest);
     unsurveyed_ += !survey_.knows(waiting.guest);
   }
@@ -290,11 +294,12 @@ class Planner {
     return move;
   }
 
-  Plan::Step refuse(int number) const {
+  Plan::Step refuse(int number, const placement::Placement& placement) const {
     const Problem::Mover& mover = problem_.movers[number];
     Plan::Step step{begin_move(number)};
     step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
+    std::vector<int> roomy;
     for (const auto& [host, room] : candidates_) {
       if (room.free_memory < mover.memory || std::ranges::binary_search(*unable_[number], host))
         continue;
@@ -303,10 +308,15 @@ class Planner {
         crowded_by_group = true;
         continue;
       }
-      step.may_fit_later = true;
-      step.move.set_refused(
-          "every host with memory for it is unreachable, is short of disk or of live neighbours to "
-          "keep replicas, or has just failed to take it");
+      roomy.push_back(hosts_.find(host));
+    }
+    if (!roomy.empty()) {
+      const auto [why, may_pass] = nova_.why_full(problem_, placement, number, roomy);
+      step.may_fit_later = why.empty() || may_pass;
+      step.move.set_refused(!why.empty() ? why
+                                         : "every host with memory for it is unreachable, is short "
+                                           "of disk or of live neighbours to "
+                                           "keep replicas, or has just failed to take it");
       return step;
     }
     if (candidates_.empty()) {
@@ -352,6 +362,7 @@ class Planner {
   const proto::DrainRecord& drain_;
   const bool guests_are_starting_ = cluster_.is_starting_guests();
   Problem problem_;
+  NovaLimits nova_{cluster_};
   Numbering racks_, hosts_, sources_, groups_, movers_;
   std::vector<Plan::Step> unfit_;
   std::vector<uint64_t> caps_;  // by rack

@@ -2,6 +2,7 @@
 
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/report.h"
+#include "control/nova/hooks.h"
 
 namespace gangway::control {
 namespace {
@@ -207,6 +208,7 @@ std::string blocked_on(const DrainState& state) {
   }
   if (state.record.state() == proto::DrainRecord::CANCELLING || has_stalled(state)) return "";
   if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
+  if (std::string what = awaited_of_nova(state.cluster, state.record); !what.empty()) return what;
   if (const std::string key = state.cluster.records.what_hides_a_move_of(state.id()); !key.empty())
     return fmt::format("the store's record {}, which is unreadable", key);
   for (const auto& host : state.cluster.records.sources_of(state.record)) {

@@ -1,6 +1,7 @@
 #include "control/drain/safety.h"
 
 #include "control/controllers/domain_troubles.h"
+#include "control/nova/hooks.h"
 #include "control/requests/accepted_store.h"
 #include "control/roll_call.h"
 #include "ledger/rules/staging.h"
@@ -121,6 +122,8 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
                          const SafetyEvidence& evidence) {
   std::string reason = why_not_emptied(cluster.records, drain);
   if (reason.empty()) reason = why_a_domain_is_left(cluster, drain);
+  if (const std::string what = awaited_of_nova(cluster, drain); reason.empty() && !what.empty())
+    reason = "it waits for " + what;
   if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
   if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;

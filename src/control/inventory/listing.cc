@@ -65,6 +65,8 @@ std::pair<Listing, ListedGuests> read_listing(const proto::LibvirtAnswer& answer
       listing.pools.bytes[pool.page_bytes()] =
           static_cast<int64_t>(std::min(pool.bytes(), kGiB * kMiB));
   }
+  listing.nova.set_host(excerpt(inventory.nova().host()));
+  listing.nova.set_node(excerpt(inventory.nova().node()));
   if (!answer.unsettled().empty()) listing.tidying_up = excerpt(answer.unsettled(0));
   return {std::move(listing), std::move(guests)};
 }

@@ -26,6 +26,7 @@ struct Listing {
   std::vector<std::string> undescribed;   // those that have a process, but no description
   std::vector<proto::Inventory::Fence> fences;
   PagePools pools;
+  proto::Inventory::Nova nova;
   std::string tidying_up;  // after this guest, which has left; or empty
 };
 

@@ -29,6 +29,12 @@ proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::Labe
   if (guest.state() != State::RUNNING || guest.has_move() || guest.has_uncommitted()) {
     throw Error(Error::kConflict, "{} is moving or is not running; try again later", old.name());
   }
+  // Nova would drop the label at the instance's next start.
+  if (old.libvirt().manager() == ledger::kNova &&
+      (request.has_tenant() || request.has_isolated())) {
+    throw Error(Error::kInvalid, "the tenant of {} is its project; see nova.isolated_projects",
+                old.name());
+  }
   if (!request.tenant().empty()) check_name("a tenant", request.tenant());
   if (!request.group().empty()) check_name("a group", request.group());
   if ((request.has_isolated() ? request.isolated() : old.isolated()) &&

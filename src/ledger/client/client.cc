@@ -308,6 +308,12 @@ Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   return call<proto::SavedDomain>(std::move(request), kSlowOtherwise);
 }
 
+Task<proto::NovaKeeper> Client::nova_keeper(std::string uuid) {
+  proto::AskNovaKeeper request;
+  request.set_uuid(std::move(uuid));
+  return call<proto::NovaKeeper>(std::move(request), kSlowOtherwise);
+}
+
 Task<bool> Client::store_notices(proto::Notices notices) {
   co_return (co_await call<proto::Notices>(notices, kSlowOtherwise)).id() == notices.id();
 }

@@ -11,6 +11,7 @@
 #include "net/network.h"
 #include "proto/domains.pb.h"
 #include "proto/ledger.pb.h"
+#include "proto/nova.pb.h"
 
 namespace gangway::ledger {
 
@@ -45,6 +46,7 @@ class Client {
   Task<proto::StagingAccess> check_staging(std::string gang, std::string guest);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
+  Task<proto::NovaKeeper> nova_keeper(std::string uuid);
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 

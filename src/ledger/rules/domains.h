@@ -25,6 +25,11 @@ bool answers_to(const proto::GuestDefinition& guest, std::string_view name);  //
 // The key of a domain's proto::SavedDomain, by its unique_name(). No watch covers it.
 std::string saved_domain_key(std::string_view name);
 
+// Whether it is one of Nova's instances, on a host whose nova-compute hands migrations to Gangway.
+constexpr char kNova[] = "OpenStack Nova";  // as LibvirtDomain.manager
+constexpr char kDriverNeed[] = "driver";    // its destination needs the same
+bool has_driver(const proto::GuestDefinition& guest);
+
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);
 

@@ -9,6 +9,7 @@
 #include "ledger/server/watch_cache.h"
 #include "ledger/server/write_shares.h"
 #include "proto/domains.pb.h"
+#include "proto/nova.pb.h"
 
 namespace gangway::ledger {
 
@@ -52,6 +53,7 @@ class Ledger {
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
   Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
   Table<proto::Notices> notices{cache, "notices"};                        // by host
+  Table<proto::NovaMigration> nova{cache, "nova"};                        // by UUID
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election

@@ -84,6 +84,10 @@ bool is_allowed(const std::string& kind, const std::string& what, const Allowed&
   const Path real = resolved(what);
   const auto contains = [&](const Path& entry) { return is_within(real, entry); };
   if (std::ranges::any_of(allowed, contains)) return true;
+  const auto lets_read = [&](std::string_view entry) {
+    return entry.starts_with(kOnlyToRead) && contains(entry.substr(std::strlen(kOnlyToRead)));
+  };
+  if (kind == "read" && std::ranges::any_of(allowed, lets_read)) return true;
   if (kind == "read" && (contains(kKernels) || std::ranges::any_of(kSystemFiles, contains)))
     return true;
   // The host that wrote the XML gains nothing by a file that it could open itself.

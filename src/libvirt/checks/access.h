@@ -17,6 +17,8 @@
 
 namespace gangway::libvirt {
 
+constexpr char kOnlyToRead[] = "read ";  // before an entry's path: see prepared.h
+
 // guests.allow: paths, and elements.
 struct Allowed : std::vector<std::string> {
   using vector::vector;

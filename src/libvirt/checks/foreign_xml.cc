@@ -1,6 +1,7 @@
 #include "libvirt/checks/foreign_xml.h"
 
 #include "libvirt/checks/neighbours.h"
+#include "libvirt/checks/prepared.h"
 #include "libvirt/connection/xml.h"
 
 namespace gangway::libvirt {
@@ -12,7 +13,8 @@ std::string checked_xml(virConnectPtr connection, std::string_view xml, const st
   if (pugi::xpath_query(".").evaluate_string(domain.child("uuid")) != uuid) {
     throw Error(Error::kCorrupt, "the definition is of another domain");
   }
-  for (const std::string& access : accesses_of(connection, domain)) {
+  const pugi::xml_document harmless = with_own_taps(domain, allowed);
+  for (const std::string& access : accesses_of(connection, harmless.first_child())) {
     const std::string reason = why_forbidden(access, allowed);
     if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
   }

@@ -8,6 +8,7 @@
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/outdated_disks.h"
+#include "libvirt/checks/prepared.h"
 #include "libvirt/connection/domain_events.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/host/examination.h"
@@ -84,7 +85,8 @@ class Host final : public guest::DomainHost {
   std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
                                       const Path& directory, std::string_view offer) override {
     const auto use = use_placeholder(definition.libvirt().uuid());
-    return receive_instance(settings_, definition, directory, offer);
+    return receive_instance(settings_for(definition.libvirt().uuid()), definition, directory,
+                            offer);
   }
   std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition& definition,
                                     const Path& directory) override {
@@ -109,16 +111,17 @@ class Host final : public guest::DomainHost {
                       const proto::SavedDomain& saved) override {
     unpack_checkpoints(saved);  // so that bad ones fail the move before its pause
     if (!saved.persistent()) return;
-    connection_.call(
-        "defining a domain", domain.uuid(), [=, allowed = allowed_for(saved)](virConnectPtr to) {
-          const std::string xml = checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
-          if (!awaits_finish(domain.name()))
-            throw Error(Error::kNotFound, "its new instance has ended");
-          if (saved.autostart() != is_autostart_parked(domain.name()))
-            throw Error(Error::kConflict, "its autostart was changed during its move");
-          set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
-          libvirt::define(to, xml);
-        });
+    connection_.call("defining a domain", domain.uuid(),
+                     [=, allowed = allowed_for(saved, domain.uuid())](virConnectPtr to) {
+                       const std::string xml =
+                           checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
+                       if (!awaits_finish(domain.name()))
+                         throw Error(Error::kNotFound, "its new instance has ended");
+                       if (saved.autostart() != is_autostart_parked(domain.name()))
+                         throw Error(Error::kConflict, "its autostart was changed during its move");
+                       set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
+                       libvirt::define(to, xml);
+                     });
   }
 
   void define_again(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
@@ -166,6 +169,21 @@ class Host final : public guest::DomainHost {
 
   void tidy_disks(const proto::LibvirtDomain& domain) override {
     remove_left_links(settings_.libvirt_uri, domain);
+  }
+
+  // ---- For a manager
+
+  std::string check_destination_xml(const std::string& uuid, const std::string& xml,
+                                    proto::SavedDomain& saved) override {
+    std::string checked = connection_.call("comparing the hardware", uuid, [=](virConnectPtr to) {
+      return as_offered(get_domain(to, uuid), xml);
+    });
+    pack_xml(checked, saved);
+    return checked;
+  }
+
+  std::shared_ptr<void> allow(const std::string& uuid, const Prepared& prepared) override {
+    return prepared_.add(uuid, prepared);
   }
 
   // ---- Definitions
@@ -328,8 +346,15 @@ class Host final : public guest::DomainHost {
   static constexpr Duration kStartTimeout = 2min;
   static constexpr Duration kReloadTimeout = 10s;
 
-  Allowed allowed_for(const proto::SavedDomain& saved) const {
-    return {settings_.allow, Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
+  guest::Settings settings_for(const std::string& uuid) {
+    guest::Settings settings = settings_;
+    prepared_.add_entries(uuid, settings.allow);
+    return settings;
+  }
+
+  Allowed allowed_for(const proto::SavedDomain& saved, const std::string& uuid = "") {
+    return {settings_for(uuid).allow,
+            Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
   }
 
   std::shared_ptr<void> use_placeholder(const std::string& uuid) {
@@ -363,6 +388,7 @@ class Host final : public guest::DomainHost {
   const guest::Settings settings_;
   Connection& connection_;
   std::optional<DomainEvents> events_;
+  Preparations prepared_;
   std::mutex using_placeholders_;                                   // for the next
   std::map<std::string, std::weak_ptr<void>> placeholders_in_use_;  // by UUID
   std::mutex installing_;                                           // for the hook, and the next

@@ -23,6 +23,10 @@ constexpr Sign kManagers[] = {
     {"sysinfo/system/entry[@name='product'][starts-with(., 'CloudStack')]", "CloudStack"},
 };
 
+constexpr char kNovaProject[] =
+    "metadata/*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]/"
+    "*[local-name()='owner']/*[local-name()='project']/@uuid";
+
 constexpr Sign kObstacles[] = {
     {"devices/hostdev", "a device of its host is passed through to it"},
     {"devices/interface[@type='hostdev' or @type='vdpa' or actual/@type='hostdev']",
@@ -67,8 +71,9 @@ pugi::xml_node own_metadata(pugi::xml_node domain) {
 }
 
 // A domain whose labels make no sense shares pages with nobody, and is not moved.
-void read_labels(pugi::xml_node labels, proto::GuestDefinition& definition) {
-  const std::string tenant = labels.attribute("tenant").value();
+void read_labels(pugi::xml_node labels, const std::string& project,
+                 proto::GuestDefinition& definition) {
+  const std::string tenant = project.empty() ? labels.attribute("tenant").value() : project;
   const std::string group = labels.attribute("group").value();
   const std::string isolated = labels.attribute("isolated").as_string("false");
   const bool valid = (tenant.empty() || is_name(tenant)) && (group.empty() || is_name(group)) &&
@@ -101,7 +106,7 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   if (libvirt.manager().empty()) {
     libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
   }
-  read_labels(labels, definition);
+  read_labels(labels, domain.select_node(kNovaProject).attribute().value(), definition);
   return definition;
 }
 

@@ -76,7 +76,7 @@ std::string Outgoing::begin() {
   stalls_.check();  // or the destination's QEMU would hang as it opens them
   *offer.mutable_variables() = variables::copy_of(offered_xml_);
   offered_variables_ = offer.variables().content();
-  offer.set_xml(xml);
+  offer.set_xml(managers_xml_.to_offer(uri_, uuid_, xml));
   offer.set_cookie(cookie);
   offer.set_autostart(is_autostart_parked(name_));
   return offer.SerializeAsString();

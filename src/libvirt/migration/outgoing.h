@@ -8,6 +8,7 @@
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/job_starter.h"
 #include "libvirt/migration/learned_obstacles.h"
+#include "libvirt/migration/managers_xml.h"
 #include "libvirt/migration/read_only_mounts.h"
 #include "libvirt/migration/resume_latch.h"
 #include "libvirt/migration/short_slices.h"
@@ -28,6 +29,9 @@ class Outgoing final : public guest::Departure {
            DomainMemory& with_annex, Path directory, const ImageLinks& images);
 
   LargeState estimate_large_state() const override;
+  void replace_xml(const std::string& source, const std::string& destination) override {
+    managers_xml_ = {source, destination};
+  }
   std::string begin() override;
   void accept(std::string_view answer) override;
   std::optional<Duration> quiet_stop() override;
@@ -85,6 +89,7 @@ class Outgoing final : public guest::Departure {
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   uint64_t link_tag_ = 0;
+  ManagersXml managers_xml_;
   std::string offered_xml_;
   std::string offered_variables_;
   std::string prepared_cookie_;

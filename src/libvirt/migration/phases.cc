@@ -312,4 +312,11 @@ void DestinationJob::cancel() {
                    });
 }
 
+std::string as_offered(const DomainHandle& domain, const std::string& xml) {
+  virTypedParameter given = parameter(VIR_MIGRATE_PARAM_DEST_XML, xml);
+  CookieOut unused;
+  return take(phase<Begin>("virDomainMigrateBegin3Params")(
+      domain.get(), &given, 1, &unused.data, &unused.size, VIR_MIGRATE_LIVE | VIR_MIGRATE_UNSAFE));
+}
+
 }  // namespace gangway::libvirt

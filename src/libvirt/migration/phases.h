@@ -110,4 +110,8 @@ class DestinationJob {
   std::optional<JobAnchor> anchor_;
 };
 
+// What Begin would return for that XML of the destination. It throws if the guest would have other
+// hardware there, and leaves no job. It is for the work of a Connection's call.
+std::string as_offered(const DomainHandle& domain, const std::string& xml);
+
 }  // namespace gangway::libvirt

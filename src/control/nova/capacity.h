@@ -1,0 +1,43 @@
+#pragma once
+
+#include "control/cluster_view.h"
+#include "nova/cloud.h"
+
+namespace gangway::control {
+
+// What plans need to know of Nova and Placement. It is a hint: Nova's scheduler checks each
+// migration again. Loop only.
+class NovaCapacity {
+ public:
+  NovaCapacity(ClusterView& cluster, nova::Cloud& cloud) : cluster_(cluster), cloud_(cloud) {}
+
+  // Fetches what is too old for a plan of these guests, or sets `error`.
+  Task<> refresh(std::vector<std::string> guests);
+  void forget_free() { outdated_at_ = now(); }  // an allocation has ended
+
+  struct Source {
+    Time fetched = Time::min();
+    std::map<std::string, nova::Server> servers;  // these two are by UUID
+    std::map<std::string, nova::Resources> allocations;
+  };
+
+  std::string error;
+  Time fetched = Time::min();                            // just before the next four
+  std::map<std::string, nova::ComputeService> services;  // by Nova's name of a host
+  std::map<std::string, std::string> providers;          // by its node
+  std::map<std::string, nova::Resources> free;           // by provider
+  std::vector<nova::ServerGroup> groups;
+  std::map<std::string, size_t> group_of;  // by member
+  std::map<std::string, Source> sources;   // by host
+
+ private:
+  Task<> fetch_fleet();
+  Task<> fetch_sources(std::vector<std::string> guests);
+
+  ClusterView& cluster_;
+  nova::Cloud& cloud_;
+  Semaphore refreshing_;
+  Time next_try_{}, outdated_at_{};
+};
+
+}  // namespace gangway::control

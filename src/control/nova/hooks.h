@@ -1,0 +1,24 @@
+// Where the rest of the coordinator meets Nova. Without a [nova] in the configuration, each of
+// these costs a test of a pointer. Loop only.
+#pragma once
+
+#include "control/cluster_view.h"
+#include "proto/doctor.pb.h"
+
+namespace gangway::control {
+
+class DrainState;
+
+void step_nova(ClusterView& cluster, const Changes& changes);
+
+// Has Nova prepare the next few moves of a drain, and withdraws what its plan no longer wants. It
+// sets each LeavingGuest::manager, and so comes before the dispatcher in each step.
+void ask_nova_ahead(DrainState& state);
+
+// What Nova has yet to do before that drain's hosts may be switched off. It completes "it waits
+// for", or is empty.
+std::string awaited_of_nova(const ClusterView& cluster, const proto::DrainRecord& drain);
+
+Task<std::vector<proto::Finding>> examine_nova(ClusterView& cluster);
+
+}  // namespace gangway::control

@@ -1,0 +1,169 @@
+#include "control/nova/limits.h"
+
+#include "control/nova/nova.h"
+#include "ledger/rules/domains.h"
+#include "placement/room.h"
+
+namespace gangway::control {
+
+using placement::kNowhere;
+using placement::Problem;
+
+Task<> NovaLimits::fetch(const ClusterView& cluster, std::vector<std::string> guests) {
+  std::erase_if(guests, [&](const std::string& name) {
+    const proto::GuestRecord* guest = cluster.records.guest(name);
+    return guest == nullptr || !ledger::has_driver(guest->definition());
+  });
+  if (!guests.empty()) co_await cluster.nova->capacity.refresh(std::move(guests));
+}
+
+bool NovaLimits::is_prepared_for(const proto::GuestRecord& guest) const {
+  const NovaMigration* migration = cluster_.nova->migration_of(guest.definition().name());
+  return migration != nullptr && migration->is_wanted();
+}
+
+const NovaLimits::Refusal& NovaLimits::refusal_by(const std::string& host) {
+  const auto [entry, is_new] = refusals_.try_emplace(host);
+  Refusal& refusal = entry->second;
+  if (!is_new) return refusal;
+  const std::string& name = cluster_.inventory.listing(host).nova.host();
+  const nova::ComputeService& service = value_at(cluster_.nova->capacity.services, name);
+  if (name.empty()) {
+    refusal = {"has no nova-compute that runs Gangway's driver",
+               !cluster_.racks.live(host) || !cluster_.inventory.knows(host)};
+  } else if (service.id.empty()) {
+    refusal = {"has no compute service in Nova"};
+  } else if (service.is_disabled && cordon_of(service).empty()) {
+    refusal = {"has a compute service that is disabled", service.is_disabled_by_itself()};
+  } else if (!service.is_up) {
+    refusal = {"has a compute service that is down", true};
+  }
+  return refusal;
+}
+
+NovaLimits::Refusal NovaLimits::refusal_of(const proto::GuestRecord& guest,
+                                           const std::vector<std::string>& hosts) {
+  if (!ledger::has_driver(guest.definition())) return {};
+  if (!cluster_.nova) return {"Nova manages it, and the coordinator's configuration has no [nova]"};
+  if (is_prepared_for(guest)) return {};
+  const NovaCapacity& known = cluster_.nova->capacity;
+  if (!known.error.empty()) return {"OpenStack cannot be asked: " + known.error, true};
+  const std::string& uuid = guest.definition().libvirt().uuid();
+  const std::string& source = cluster_.inventory.listing(guest.owner()).nova.host();
+  const auto& servers = value_at(known.sources, guest.owner()).servers;
+  const auto server = servers.contains(uuid) ? std::optional(servers.at(uuid)) : std::nullopt;
+  // Nova names an instance's host only some seconds after a migration.
+  if (std::string reason = why_nova_keeps(server, source); !reason.empty())
+    return {std::move(reason), !server};
+  if (!value_at(known.services, source).is_up)
+    return {"Nova has the compute service of its host as down", true};
+  if (const auto number = known.group_of.find(uuid); number != known.group_of.end()) {
+    const nova::ServerGroup& group = known.groups[number->second];
+    const auto is_beside = [&](const std::string& other) {
+      return other != uuid && servers.contains(other);
+    };
+    if (group.policy == "affinity" && std::ranges::any_of(group.members, is_beside)) {
+      return {fmt::format("Nova lets none of its server group, {}, leave the others' host",
+                          excerpt(group.name))};
+    }
+  }
+  bool may_pass = false;
+  for (const std::string& host : hosts) {
+    if (refusal_by(host).reason.empty()) return {};
+    may_pass |= refusal_by(host).may_pass;
+  }
+  if (hosts.empty()) return {};
+  return {
+      fmt::format("Nova can use no permitted host: {} {}", hosts[0], refusal_by(hosts[0]).reason),
+      may_pass};
+}
+
+void NovaLimits::add_to(Problem& problem, const Numbering& hosts, const proto::GuestRecord& guest) {
+  if (!ledger::has_driver(guest.definition())) return;
+  may_count_twice_ = !cluster_.nova->migrations().empty();
+  Problem::Mover& mover = problem.movers.back();
+  const NovaMigration* prepared =
+      is_prepared_for(guest) ? cluster_.nova->migration_of(guest.definition().name()) : nullptr;
+  for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+    const std::string& name = hosts.name(host);
+    if (prepared != nullptr) {
+      if (name != prepared->record.destination()) mover.avoid.push_back(host);
+    } else if (!refusal_by(name).reason.empty()) {
+      closed_.try_emplace(host, refusal_by(name));
+      mover.avoid.push_back(host);
+    }
+  }
+  std::ranges::sort(mover.avoid);
+  if (prepared != nullptr) return;  // it has its place in Placement and in its group
+  const std::string& uuid = guest.definition().libvirt().uuid();
+  const auto& allocations = value_at(cluster_.nova->capacity.sources, guest.owner()).allocations;
+  for (const auto& [name, amount] : value_at(allocations, uuid))
+    mover.takes[add_resource(problem, hosts, name)] = amount;
+  add_group(problem, hosts, uuid);
+}
+
+int NovaLimits::add_resource(Problem& problem, const Numbering& hosts, const std::string& name) {
+  const int stock = stocks_.add(name);
+  if (stock < std::ssize(lacks_)) return stock;
+  lacks_.push_back(fmt::format("has too little {} left in Placement", name));
+  problem.usual_stocks.push_back(0);
+  const NovaCapacity& known = cluster_.nova->capacity;
+  for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+    const std::string& node = cluster_.inventory.listing(hosts.name(host)).nova.node();
+    problem.hosts[host].stocks[stock] =
+        value_at(value_at(known.free, value_at(known.providers, node)), name);
+  }
+  for (const auto& [guest, migration] : cluster_.nova->migrations()) {
+    const int host = hosts.find(migration->record.destination());
+    if (host == kNowhere || !migration->is_allocated_after(known.fetched)) continue;
+    const auto& allocations = value_at(known.sources, migration->record.source()).allocations;
+    problem.hosts[host].stocks[stock] -= value_at(value_at(allocations, migration->uuid), name);
+  }
+  return stock;
+}
+
+Names NovaLimits::hosts_of(const std::string& uuid) const {
+  Names hosts = cluster_.inventory.hosts_with(uuid);
+  for (const auto& [guest, migration] : cluster_.nova->migrations()) {
+    if (migration->uuid == uuid) hosts.insert(migration->record.destination());
+  }
+  return hosts;
+}
+
+void NovaLimits::add_group(Problem& problem, const Numbering& hosts, const std::string& uuid) {
+  const NovaCapacity& known = cluster_.nova->capacity;
+  const auto number = known.group_of.find(uuid);
+  if (number == known.group_of.end()) return;
+  const nova::ServerGroup& group = known.groups[number->second];
+  if (group.policy != "anti-affinity") return;
+  const int stock = stocks_.add(fmt::format("group {}", number->second));
+  problem.movers.back().takes[stock] = 1;
+  if (stock < std::ssize(lacks_)) return;
+  lacks_.push_back(fmt::format("has an instance of its server group, {}", excerpt(group.name)));
+  problem.usual_stocks.push_back(group.max_on_host);
+  for (const std::string& member : group.members) {
+    for (const std::string& name : hosts_of(member)) {
+      if (const int host = hosts.find(name); host != kNowhere) --problem.hosts[host].stocks[stock];
+    }
+  }
+}
+
+NovaLimits::Refusal NovaLimits::why_full(const Problem& problem,
+                                         const placement::Placement& placement, int mover,
+                                         const std::vector<int>& hosts) const {
+  if (problem.movers[mover].takes.empty() || hosts.empty() || has(hosts, kNowhere)) return {};
+  placement::Room room(problem);
+  for (const placement::Placement::Move& move : placement.moves) room.take(move.mover, move.host);
+  Names reasons;
+  bool may_pass = may_count_twice_;
+  for (const int host : hosts) {
+    const auto closed = closed_.find(host);
+    const int stock = room.lacking_stock(mover, host);
+    if (stock == kNowhere && closed == closed_.end()) return {};
+    reasons.insert(closed != closed_.end() ? closed->second.reason : lacks_[stock]);
+    may_pass |= closed != closed_.end() && closed->second.may_pass;
+  }
+  return {fmt::format("every host with memory for it {}", fmt::join(reasons, ", or ")), may_pass};
+}
+
+}  // namespace gangway::control

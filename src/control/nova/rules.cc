@@ -1,0 +1,48 @@
+#include "control/nova/rules.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::NovaClaim;
+
+bool does_nova_agree(const proto::NovaMigration& record, const NovaFacts& facts) {
+  const bool has_ended = facts.migration && facts.migration->has_ended();
+  // The migration of a deleted instance still holds an allocation, and attachments of volumes.
+  if (!facts.server)
+    return has_ended || !facts.migration || !facts.is_source_off || facts.has_asked_to_finish;
+  if (!facts.has_moved) {
+    if (!facts.migration) return facts.server->task != "migrating" && !facts.may_be_on_its_way;
+    // Nova leaves a migration open for ever if a service dies at the wrong moment.
+    return has_ended || (facts.server->task != "migrating" && facts.is_old);
+  }
+  if (facts.server->host == record.nova_source()) return false;
+  return (has_ended && facts.migration->status == "completed") ||
+         (facts.has_tried_to_mend && facts.server->task != "migrating");
+}
+
+}  // namespace
+
+NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
+  const NovaClaim::State claim = facts.claim.value_or(NovaClaim::NONE);
+  const bool is_undecided = claim != NovaClaim::NONE && claim < NovaClaim::MOVED;
+  if (!does_nova_agree(record, facts)) {
+    // A source's driver that lives must be left to finish, or the two would undo each other's work.
+    const bool is_orphan =
+        facts.is_source_off || (facts.has_moved && facts.claim == NovaClaim::NONE);
+    return is_orphan && !facts.is_moving && facts.migration ? NovaStep::kFinish : NovaStep::kWait;
+  }
+  if (is_undecided) return NovaStep::kCancel;
+  if (facts.is_moving) return NovaStep::kWait;
+  if (claim == NovaClaim::NONE) return NovaStep::kClose;
+  return facts.is_bound ? NovaStep::kWait : NovaStep::kRelease;
+}
+
+std::string why_nova_keeps(const std::optional<nova::Server>& server, const std::string& host) {
+  if (server && !server->task.empty()) return "";
+  if (!server || server->host != host) return "Nova has no such instance on its host";
+  if (server->status == "ACTIVE" || server->status == "PAUSED") return "";
+  return fmt::format("Nova has it as {}, and migrates only ACTIVE and PAUSED instances",
+                     server->status);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,32 @@
+#include "ledger/server/nova_keeper.h"
+
+#include "base/lists.h"
+
+namespace gangway::ledger {
+
+proto::NovaKeeper keeper_of(const Ledger& ledger, const proto::NovaMigration& migration) {
+  proto::NovaKeeper keeper;
+  keeper.set_is_moving(ledger.guests.find(migration.guest()) != nullptr ||
+                       ledger.guests.unreadable().contains(migration.guest()));
+  if (keeper.is_moving()) return keeper;
+  std::optional<bool> has_moved;
+  for (const auto& [name, stored] : ledger.moves.all()) {
+    const proto::MoveRecord& move = stored.record;
+    if (move.guest() == migration.guest() && move.gang() == migration.drain() &&
+        !has(migration.earlier_moves(), move.id())) {
+      has_moved = has_moved.value_or(false) || move.domain().keeper() == migration.destination();
+    }
+  }
+  if (has_moved.value_or(migration.has_moved())) keeper.set_moved_to(migration.destination());
+  return keeper;
+}
+
+Task<proto::NovaKeeper> nova_keeper(Ledger& ledger, const proto::AskNovaKeeper& request,
+                                    const net::Identity& /*caller*/) {
+  co_await ledger.cache.catch_up();
+  ledger.nova.require_readable(request.uuid());
+  const proto::NovaMigration* migration = ledger.nova.find(request.uuid());
+  co_return migration != nullptr ? keeper_of(ledger, *migration) : proto::NovaKeeper();
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,155 @@
+#include "nova/cloud.h"
+
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
+#include "base/names.h"
+
+namespace gangway::nova {
+namespace {
+
+using enum Session::Service;
+
+std::string escaped(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
+
+// Empty for null. Tenants choose some of these texts.
+std::string text_at(const Json& object, const char* key) {
+  const Json value = object.value(key, Json());
+  return value.is_string() ? printable(value.get<std::string>(), Newlines::kReplace) : "";
+}
+
+Server read_server(const Json& server) {
+  if (!server.contains("OS-EXT-SRV-ATTR:host"))
+    throw Error(Error::kDenied, "Nova hides its instances' hosts; Gangway needs the role admin");
+  return {text_at(server, "OS-EXT-SRV-ATTR:host"), text_at(server, "status"),
+          text_at(server, "OS-EXT-STS:task_state")};
+}
+
+}  // namespace
+
+Task<std::optional<Server>> Cloud::server(std::string uuid) try {
+  const Json reply = co_await session_.call(kNova, "GET", "/servers/" + escaped(uuid));
+  co_return read_server(reply.at("server"));
+} catch (const Error& error) {
+  if (error.kind() != Error::kNotFound) throw;
+  co_return std::nullopt;
+}
+
+Task<std::map<std::string, Server>> Cloud::servers_on(std::string host) {
+  std::map<std::string, Server> servers;
+  for (std::string marker;;) {
+    const Json page = co_await session_.call(
+        kNova, "GET", "/servers/detail?all_tenants=1&host=" + escaped(host) + marker);
+    const size_t before = servers.size();
+    for (const Json& server : page.at("servers")) {
+      servers[text_at(server, "id")] = read_server(server);
+      marker = "&marker=" + escaped(text_at(server, "id"));
+    }
+    if (!page.contains("servers_links") || servers.size() == before) co_return servers;
+  }
+}
+
+Task<std::vector<ServerGroup>> Cloud::server_groups() {
+  std::vector<ServerGroup> groups;
+  for (;;) {
+    const Json page = co_await session_.call(
+        kNova, "GET", fmt::format("/os-server-groups?all_projects=1&offset={}", groups.size()));
+    if (page.at("server_groups").empty()) co_return groups;
+    for (const Json& group : page["server_groups"]) {
+      const Json most = group.at("rules").value("max_server_per_host", Json(1));  // or its digits
+      groups.push_back(
+          {text_at(group, "name"), text_at(group, "policy"),
+           most.is_string() ? std::stoll(most.get<std::string>()) : most.get<int64_t>(),
+           group.at("members")});
+    }
+  }
+}
+
+Task<> Cloud::migrate(std::string uuid, std::string host) {
+  const Json body{{"os-migrateLive", {{"host", host}, {"block_migration", false}}}};
+  co_await session_.call(kNova, "POST", "/servers/" + escaped(uuid) + "/action", body);
+}
+
+Task<std::vector<Migration>> Cloud::live_migrations(std::string uuid) {
+  const Json reply = co_await session_.call(
+      kNova, "GET", "/os-migrations?migration_type=live-migration&instance_uuid=" + escaped(uuid));
+  std::vector<Migration> migrations;
+  for (const Json& each : reply.at("migrations")) {
+    migrations.push_back({each.at("id"), text_at(each, "uuid"), text_at(each, "source_compute"),
+                          text_at(each, "status")});
+  }
+  std::ranges::sort(migrations, std::greater(), &Migration::id);
+  co_return migrations;
+}
+
+// Nova lists an instance's actions with the latest first. An event's traceback has no message.
+Task<std::string> Cloud::why_migration_failed(std::string uuid) {
+  const std::string path = "/servers/" + escaped(uuid) + "/os-instance-actions";
+  const Json actions = co_await session_.call(kNova, "GET", path);
+  for (const Json& action : actions.at("instanceActions")) {
+    if (action.at("action") != "live-migration") continue;
+    const Json reply =
+        co_await session_.call(kNova, "GET", path + "/" + escaped(text_at(action, "request_id")));
+    for (const Json& event : reply.at("instanceAction").at("events")) {
+      if (text_at(event, "result") == "Error")
+        co_return fmt::format("{:.200}, in {}", text_at(event, "details"), text_at(event, "event"));
+    }
+    break;
+  }
+  co_return "";
+}
+
+Task<std::map<std::string, ComputeService>> Cloud::services() {
+  const Json reply = co_await session_.call(kNova, "GET", "/os-services?binary=nova-compute");
+  std::map<std::string, ComputeService> services;
+  for (const Json& each : reply.at("services")) {
+    services[text_at(each, "host")] = {text_at(each, "id"), text_at(each, "state") == "up",
+                                       text_at(each, "status") == "disabled",
+                                       text_at(each, "disabled_reason")};
+  }
+  co_return services;
+}
+
+Task<> Cloud::disable(std::string service, std::string reason) {
+  const Json body{{"status", "disabled"}, {"disabled_reason", reason}};
+  co_await session_.call(kNova, "PUT", "/os-services/" + escaped(service), body);
+}
+
+Task<> Cloud::enable(std::string service) {
+  const Json body{{"status", "enabled"}};
+  co_await session_.call(kNova, "PUT", "/os-services/" + escaped(service), body);
+}
+
+Task<std::map<std::string, std::string>> Cloud::providers() {
+  const Json reply = co_await session_.call(kPlacement, "GET", "/resource_providers");
+  std::map<std::string, std::string> uuids;
+  for (const Json& each : reply.at("resource_providers"))
+    uuids[text_at(each, "name")] = text_at(each, "uuid");
+  co_return uuids;
+}
+
+// No other call has the capacity and the usage of all providers.
+Task<std::map<std::string, Resources>> Cloud::free_resources() {
+  const Json reply =
+      co_await session_.call(kPlacement, "GET", "/allocation_candidates?resources=MEMORY_MB:1");
+  std::map<std::string, Resources> free;
+  for (const auto& [provider, summary] : reply.at("provider_summaries").items()) {
+    for (const auto& [kind, amounts] : summary.at("resources").items())
+      free[provider][kind] =
+          amounts.at("capacity").get<int64_t>() - amounts.at("used").get<int64_t>();
+  }
+  co_return free;
+}
+
+Task<std::map<std::string, Resources>> Cloud::allocations(std::string provider) {
+  const Json reply = co_await session_.call(
+      kPlacement, "GET", "/resource_providers/" + escaped(provider) + "/allocations");
+  std::map<std::string, Resources> taken;
+  for (const auto& [consumer, each] : reply.at("allocations").items())
+    taken[consumer] = each.at("resources").get<Resources>();
+  co_return taken;
+}
+
+}  // namespace gangway::nova

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "base/async.h"
+#include "base/file.h"
+
+#include <boost/asio/ssl/context.hpp>
+
+namespace gangway::nova {
+
+// The URL of a service.
+struct Endpoint {
+  static Endpoint parse(std::string_view url);  // throws Error::kInvalid
+
+  bool has_tls = true;
+  std::string host, port;
+  std::string authority;  // those two, as the URL has them
+  std::string path;       // without a final slash
+};
+
+// An HTTP client for servers outside Gangway. A server's certificate must be for its URL's host.
+// It follows no redirect, so a password goes nowhere else. Loop only.
+class HttpClient {
+ public:
+  explicit HttpClient(const Path& ca_file);  // empty for the system's authorities
+
+  struct Request {
+    std::string method, path;
+    std::map<std::string, std::string> headers;
+    std::string json;
+  };
+  struct Response {
+    int status = 0;
+    std::string body;
+    std::string token;  // Keystone's header X-Subject-Token
+  };
+  // Throws Error::kFailed if the request was not sent, and Error::kUnknown if it may have been.
+  Task<Response> send(Endpoint to, Request request);
+
+ private:
+  asio::ssl::context tls_{asio::ssl::context::tls_client};
+};
+
+}  // namespace gangway::nova

@@ -1,0 +1,260 @@
+#include "agent/nova/claims.h"
+#include "control/nova/hooks.h"
+#include "control/reconciler.h"
+#include "fixture.h"
+#include "ledger/rules/domains.h"
+#include "support/mock_openstack.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::NovaClaim;
+using testing::HasSubstr;
+
+// A real coordinator, and a source's real claims. A mock stands for OpenStack and the driver.
+class NovaTest : public CoordinatorTest {
+ protected:
+  inline static const std::string kSource = "r3-h02", kFirst = "r2-h02", kSecond = "r2-h03";
+  inline static const std::string kUuid = SimulatedRacks::uuid(1);
+
+  static std::string in_nova(const std::string& host) { return host + ".example.org"; }
+
+  void test(int instances, const std::function<Task<>()>& body) {
+    settings_.nova = mock_.settings(scratch_);
+    mock_.on_migrate = std::bind_front(&NovaTest::migrate, this);
+    for (const std::string& host : {kSource, kFirst, kSecond}) {
+      mock_.services[in_nova(host)].is_up = true;
+      mock_.vcpus[in_nova(host)] = 8;
+    }
+    CoordinatorTest::test([&]() -> Task<> {
+      for (const std::string& host : {kSource, kFirst, kSecond}) co_await add_compute_host(host);
+      for (int i = 1; i <= instances; ++i) {
+        auto& domain =
+            *racks_->start_domain(kSource, fmt::format("i{}", i), i, kGuest).mutable_libvirt();
+        domain.set_manager(ledger::kNova);
+        domain.add_needs(ledger::kDriverNeed);
+        mock_.instances[domain.uuid()].server = {in_nova(kSource), "ACTIVE"};
+      }
+      co_await coordinator().catch_up();
+      for (const std::string& host : {kSource, kFirst, kSecond})
+        co_await eventually([&] { return !cluster().inventory.listing(host).nova.host().empty(); });
+      co_await eventually([&] { return std::cmp_equal(guests_in(kSource), instances); });
+      co_await body();
+      mock_.on_migrate = nullptr;
+      is_driver_dead_ = true;
+      co_await eventually([&] { return migrating_.use_count() == 1; });
+    });
+  }
+
+  Task<> add_compute_host(std::string host) {
+    co_await racks_->add_libvirt(host);
+    co_await racks_->listen_for_settle(host);
+    racks_->libvirt(host).nova.set_host(in_nova(host));
+    racks_->libvirt(host).nova.set_node(in_nova(host));
+    net::Router& router = racks_->router_of(host);
+    router.on<proto::ChangeNovaClaim>(
+        net::Allow::kControl,
+        [&claims = claims_](auto& change, auto&) { return claims.change(change); });
+    router.on<proto::FinishNovaMigration>(
+        net::Allow::kControl, [asked = to_finish_](auto& request, auto&) -> Task<proto::Done> {
+          *asked = request;
+          co_return proto::Done();
+        });
+  }
+
+  // What Nova and the source's driver do about one migration.
+  Task<> migrate(std::string uuid) {
+    const auto counted = migrating_;
+    MockOpenStack::Instance& instance = mock_.instances[uuid];
+    const std::string id = instance.migrations.back().uuid;
+    const auto end = [&](const char* status) {
+      instance.server.task.clear();
+      instance.migrations.back().status = status;
+    };
+    if (refusing_.contains(instance.destination)) co_return end("error");
+    co_await eventually([&] { return !holds_preparation_; });
+    EXPECT_TRUE(co_await claims_.bind(uuid, id, instance.destination));
+    const size_t earlier = verdicts(uuid).size();
+    co_await claims_.make_ready(uuid, id, "<here/>", "<there/>");
+    auto state = NovaClaim::READY;
+    while (state == NovaClaim::READY) {
+      if (is_driver_dead_) co_return;
+      if (const auto keepers = verdicts(uuid); keepers.size() > earlier)
+        co_await claims_.note_outcome(uuid, keepers.count(kSource) < keepers.size());
+      state = co_await claims_.wait(uuid, id, state, now() + 5ms);
+    }
+    co_await eventually([&] { return !holds_completion_ || is_driver_dead_; });
+    if (is_driver_dead_) co_return;
+    if (state == NovaClaim::MOVED) instance.server.host = instance.destination;
+    end(state == NovaClaim::MOVED    ? "completed"
+        : state == NovaClaim::STAYED ? "failed"
+                                     : "cancelled");
+    co_await claims_.end(uuid, id);
+  }
+
+  std::multiset<std::string> verdicts(const std::string& uuid = kUuid) {  // their keepers
+    std::multiset<std::string> keepers;
+    for (const auto& [name, move] : control_->ledger.moves.all()) {
+      const proto::Verdict& verdict = move.record.domain();
+      if (verdict.definition().libvirt().uuid() == uuid) keepers.insert(verdict.keeper());
+    }
+    return keepers;
+  }
+  Task<std::multiset<std::string>> plan() {  // each guest's destination, or why it has none
+    co_await examine_nova(cluster());        // which asks OpenStack afresh
+    const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r2"));
+    std::multiset<std::string> fates;
+    for (const auto& move : plan.moves()) fates.insert(move.destination() + move.refused());
+    co_return fates;
+  }
+  Task<proto::NovaKeeper> keeper() { return racks_->ledger_of(kSecond).nova_keeper(kUuid); }
+  ClusterView& cluster() { return coordinator().reconciler()->cluster; }
+  MockOpenStack::Instance& instance() { return mock_.instances[kUuid]; }
+
+  Scratch scratch_;
+  MockOpenStack& mock_ = StoreCluster::forever<MockOpenStack>();
+  agent::NovaClaims& claims_ = StoreCluster::forever<agent::NovaClaims>(
+      scratch_ / "", agent::NovaClaims::Host{[](auto&) { return false; }});
+  std::shared_ptr<proto::FinishNovaMigration> to_finish_ =
+      std::make_shared<proto::FinishNovaMigration>();
+  std::shared_ptr<int> migrating_ = std::make_shared<int>();
+  Names refusing_;
+  bool holds_preparation_ = false, holds_completion_ = false, is_driver_dead_ = false;
+};
+
+TEST_F(NovaTest, IsSafeOnlyOnceNovaHasCompletedWhicheverCoordinatorAsked) {
+  test(1, [&]() -> Task<> {
+    holds_preparation_ = holds_completion_ = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !instance().migrations.empty(); });
+    co_await depose();
+    EXPECT_EQ(racks_->max_moving(), 0);
+    holds_preparation_ = false;
+    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    co_await depose();
+    const proto::DrainRecord record = *control_->ledger.drains.find(started.id());
+    const SafetyEvidence evidence = co_await gather_evidence(cluster(), {record});
+    EXPECT_THAT(why_not_safe(cluster(), record, evidence), HasSubstr("it waits for i1"));
+    EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
+
+    holds_completion_ = false;
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+    EXPECT_EQ(instance().migrations.size(), 1);
+    EXPECT_EQ(instance().migrations[0].status, "completed");
+    EXPECT_TRUE(mock_.services[in_nova(kSource)].is_disabled);
+    EXPECT_TRUE(control_->ledger.nova.all().empty());
+  });
+}
+
+TEST_F(NovaTest, AsksOnceForEachAttemptEvenIfNovasAnswerIsLost) {
+  test(1, [&]() -> Task<> {
+    mock_.migrate_status = 504;
+    racks_->objection = [&](auto&) {
+      return verdicts().empty() ? std::optional(proto::MoveRecord::FAULT) : std::nullopt;
+    };
+    EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
+    EXPECT_EQ(instance().migrations.size(), 2);
+    EXPECT_EQ(instance().migrations[0].status, "failed");
+  });
+}
+
+TEST_F(NovaTest, TriesAnotherHostThanTheOneThatNovaRefuses) {
+  test(1, [&]() -> Task<> {
+    mock_.on_migrate = [&](const std::string& uuid) {
+      if (refusing_.empty()) refusing_ = {instance().destination};
+      return migrate(uuid);
+    };
+    EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
+    EXPECT_EQ(instance().migrations.size(), 2);
+    EXPECT_EQ(verdicts().size(), 1);
+  });
+}
+
+TEST_F(NovaTest, DoesNotAskAgainAfterAnAbortThroughNova) {
+  test(1, [&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !racks_->held_orders.empty(); });
+    co_await claims_.abort(kUuid, instance().migrations[0].uuid);
+    const api::Drain ended = co_await finish(started);
+    EXPECT_THAT(ended.DebugString(), HasSubstr("its migration was aborted through Nova"));
+    EXPECT_EQ(instance().migrations.size(), 1);
+    racks_->hold_orders = false;
+    EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
+  });
+}
+
+TEST_F(NovaTest, HasTheDestinationFinishOnceTheSourceIsKnownToBeOff) {
+  test(1, [&]() -> Task<> {
+    racks_->hold_moves = holds_completion_ = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    EXPECT_TRUE((co_await keeper()).is_moving());
+    racks_->hold_moves = false;
+    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    co_await racks_->add_libvirt(kSource);  // its address no longer answers
+    co_await go_away(kSource);
+    EXPECT_EQ(to_finish_->uuid(), "");
+    co_await confirm_off(kSource);
+    co_await eventually([&] { return to_finish_->uuid() == kUuid; });
+    EXPECT_TRUE(to_finish_->has_moved());
+    EXPECT_EQ(to_finish_->migration(), instance().migrations[0].uuid);
+    EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
+    instance().server = {instance().destination, "ACTIVE"};
+    instance().migrations[0].status = "completed";
+    co_await eventually([&] { return control_->ledger.nova.all().empty(); });
+  });
+}
+
+TEST_F(NovaTest, AnUncordonEnablesOnlyWhatItsCordonDisabled) {
+  test(0, [&]() -> Task<> {
+    nova::ComputeService &own = mock_.services[in_nova(kFirst)],
+                         &other = mock_.services[in_nova(kSecond)];
+    other = {.is_up = true, .is_disabled = true, .reason = "a bad DIMM"};
+    co_await cordon("r2");
+    co_await eventually([&] { return own.is_disabled; });
+    co_await depose();
+    co_await cordon("r2", false);
+    co_await eventually([&] { return !own.is_disabled; });
+    EXPECT_EQ(other.reason, "a bad DIMM");
+  });
+}
+
+TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
+  test(3, [&]() -> Task<> {
+    using testing::UnorderedElementsAre;
+    mock_.vcpus[in_nova(kFirst)] = 1;
+    mock_.vcpus[in_nova(kSecond)] = 2;
+    EXPECT_THAT(co_await plan(), UnorderedElementsAre(kFirst, kSecond, kSecond));
+    mock_.vcpus[in_nova(kFirst)] = 0;
+    EXPECT_THAT(
+        co_await plan(),
+        UnorderedElementsAre(kSecond, kSecond, HasSubstr("too little VCPU left in Placement")));
+
+    mock_.vcpus[in_nova(kFirst)] = mock_.vcpus[in_nova(kSecond)] = 8;
+    const std::vector all{kUuid, SimulatedRacks::uuid(2), SimulatedRacks::uuid(3)};
+    mock_.groups = {{"empty", "affinity"}, {"db", "anti-affinity", 1, all}};
+    EXPECT_THAT(co_await plan(),
+                UnorderedElementsAre(kFirst, kSecond, HasSubstr("server group, db")));
+    mock_.groups[1].policy = "affinity";
+    EXPECT_THAT(co_await plan(), testing::Each(HasSubstr("leave the others' host")));
+
+    mock_.groups.clear();
+    mock_.services[in_nova(kSecond)].is_disabled = true;
+    EXPECT_THAT(co_await plan(), UnorderedElementsAre(kFirst, kFirst, kFirst));
+  });
+}
+
+TEST_F(NovaTest, TheDryRunAndTheDoctorNameWhatIsWrong) {
+  test(1, [&]() -> Task<> {
+    instance().server.status = "RESCUE";
+    EXPECT_THAT(co_await plan(), testing::ElementsAre(HasSubstr("Nova has it as RESCUE")));
+    mock_.token = mock_.password = "changed";
+    EXPECT_THAT((co_await examine_nova(cluster())).back().text(),
+                HasSubstr("Keystone: it answers 401"));
+    EXPECT_THAT(co_await plan(), testing::ElementsAre(HasSubstr("OpenStack cannot be asked")));
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -1,0 +1,202 @@
+#pragma once
+
+#include <absl/strings/str_split.h>
+
+#include "net/identity.h"
+#include "nova/cloud.h"
+#include "support/scratch.h"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+namespace gangway {
+
+// As much of Keystone, Nova and Placement as Gangway calls, on one port of loopback. A host's name
+// is also its node's, its service's id and its provider's UUID. It lives as long as the loop runs.
+class MockOpenStack {
+ public:
+  explicit MockOpenStack(const std::optional<net::TlsFiles>& tls = {}) {
+    if (tls) {
+      tls_.emplace(asio::ssl::context::tls_server).use_certificate_chain_file(tls->certificate);
+      tls_->use_private_key_file(tls->key, asio::ssl::context::pem);
+    }
+    catalog_url = url =
+        fmt::format("http{}://127.0.0.1:{}", tls ? "s" : "", acceptor_.local_endpoint().port());
+    spawn("mocking OpenStack", [this]() -> Task<> {
+      for (;;) spawn("answering", serve(co_await acceptor_.async_accept(asio::use_awaitable)));
+    });
+  }
+
+  nova::CloudSettings settings(const Scratch& scratch) const {
+    return {.auth_url = url + "/identity/",
+            .user = "gangway",
+            .project = "service",
+            .password_file = scratch.write("password", password + "\r\n")};
+  }
+
+  struct Instance {
+    nova::Server server;
+    int64_t vcpus = 1;
+    std::vector<nova::Migration> migrations;
+    std::string destination;  // of the last
+  };
+
+  std::string url, catalog_url;
+  std::string password = "p\"ss word";
+  std::string token = "first";
+  int logins = 0;
+  std::map<std::string, Instance> instances;  // by UUID
+  std::map<std::string, nova::ComputeService> services;
+  std::map<std::string, int64_t> vcpus;  // of each host
+  std::vector<nova::ServerGroup> groups;
+  int migrate_status = 202;  // it migrates whatever this is
+  std::function<Task<>(std::string uuid)> on_migrate;
+
+ private:
+  using Request = boost::beast::http::request<boost::beast::http::string_body>;
+  using Reply = std::pair<int, Json>;
+
+  Task<> serve(asio::ip::tcp::socket socket) {
+    if (!tls_) co_return co_await serve_on(socket);
+    asio::ssl::stream<asio::ip::tcp::socket> stream(std::move(socket), *tls_);
+    co_await stream.async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
+    co_await serve_on(stream);
+  }
+
+  Task<> serve_on(auto& stream) {
+    namespace http = boost::beast::http;
+    boost::beast::flat_buffer buffer;
+    Request request;
+    co_await http::async_read(stream, buffer, request, asio::use_awaitable);
+    const auto [status, body] = answer(request);
+    http::response<http::string_body> response(http::int_to_status(status), 11,
+                                               body.is_null() ? "" : body.dump());
+    if (status == 201) response.set("X-Subject-Token", token);
+    response.prepare_payload();
+    co_await http::async_write(stream, response, asio::use_awaitable);
+  }
+
+  static Reply refusal(int status, const char* message) {
+    return {status, {{"error", {{"message", message}}}}};
+  }
+
+  Reply answer(const Request& request) {
+    const std::vector<std::string> words =
+        absl::StrSplit(std::string(request.target()), absl::ByAnyChar("/?&="), absl::SkipEmpty());
+    Json body = Json::parse(request.body(), nullptr, false);
+    if (request.target() == "/identity/v3/auth/tokens") return log_in(body["auth"]["identity"]);
+    if (request["X-Auth-Token"] != token) return refusal(401, "The token has expired.");
+    if (words[0] == "placement") return {200, answer_as_placement(words)};
+    if (words[0] != "compute") return {404, nullptr};
+    if (words[1] == "servers" && words[2] != "detail") return answer_about_server(words, body);
+    Json list = Json::array();
+    if (words[1] == "servers") {
+      for (const auto& [uuid, each] : instances) {
+        if (each.server.host == words.back()) list.push_back(describe(uuid));
+      }
+      return {200, {{"servers", list}}};
+    }
+    if (words[1] == "os-migrations") {
+      const auto found = instances.find(words.back());
+      for (const auto& each :
+           found != instances.end() ? found->second.migrations : Instance().migrations) {
+        list.push_back({{"id", each.id},
+                        {"uuid", each.uuid},
+                        {"source_compute", each.source},
+                        {"status", each.status}});
+      }
+      return {200, {{"migrations", list}}};
+    }
+    if (words[1] == "os-server-groups") {  // one to a page
+      if (const size_t i = std::stoul(words.back()); i < groups.size()) {
+        list.push_back(
+            {{"name", groups[i].name},
+             {"policy", groups[i].policy},
+             {"members", groups[i].members},
+             {"rules", {{"max_server_per_host", std::to_string(groups[i].max_on_host)}}}});
+      }
+      return {200, {{"server_groups", list}}};
+    }
+    if (body.is_object()) {
+      services.at(words[2]).is_disabled = body["status"] == "disabled";
+      services.at(words[2]).reason = body.value("disabled_reason", "");
+    }
+    for (const auto& [host, each] : services) {
+      list.push_back({{"id", host},
+                      {"host", host},
+                      {"state", each.is_up ? "up" : "down"},
+                      {"status", each.is_disabled ? "disabled" : "enabled"},
+                      {"disabled_reason", each.reason}});
+    }
+    return {200, {{"services", list}}};
+  }
+
+  Reply log_in(Json identity) {
+    ++logins;
+    if (identity["password"]["user"]["password"] != password &&
+        identity["application_credential"]["secret"] != password)
+      return refusal(401, "The request you have made requires authentication.");
+    Json catalog;
+    for (const std::string type : {"compute", "placement"}) {
+      const Json endpoint{
+          {"interface", "public"}, {"region_id", "one"}, {"url", catalog_url + "/" + type}};
+      catalog.push_back({{"type", type}, {"endpoints", Json::array({endpoint})}});
+    }
+    return {201, {{"token", {{"catalog", catalog}}}}};
+  }
+
+  Json describe(const std::string& uuid) const {
+    const nova::Server& server = instances.at(uuid).server;
+    return {{"id", uuid},
+            {"status", server.status},
+            {"OS-EXT-SRV-ATTR:host", server.host},
+            {"OS-EXT-STS:task_state", server.task.empty() ? Json() : Json(server.task)}};
+  }
+
+  Reply answer_about_server(const std::vector<std::string>& words, Json body) {
+    const std::string& uuid = words[2];
+    if (!instances.contains(uuid)) return refusal(404, "Instance could not be found.");
+    if (words.size() == 3) return {200, {{"server", describe(uuid)}}};
+    if (words[3] == "os-instance-actions") {
+      return {200, Json::parse(R"({
+          "instanceActions": [{"action": "live-migration", "request_id": "req-1"}],
+          "instanceAction": {"events": [
+              {"event": "conductor", "result": "Error", "details": "No valid host was found"}]}})")};
+    }
+    Instance& instance = instances[uuid];
+    if (!instance.server.task.empty()) return refusal(409, "It is in a task.");
+    instance.server.task = "migrating";
+    instance.destination = body["os-migrateLive"]["host"];
+    ++last_migration_;
+    instance.migrations.push_back(
+        {last_migration_, fmt::format("m{}", last_migration_), instance.server.host, "accepted"});
+    if (on_migrate) spawn("migrating", on_migrate(uuid));
+    return {migrate_status, nullptr};
+  }
+
+  Json answer_as_placement(const std::vector<std::string>& words) const {
+    Json reply{{"allocations", Json::object()}};
+    for (const auto& [host, capacity] : vcpus) {
+      int64_t used = 0;
+      for (const auto& [uuid, each] : instances) {
+        if (each.server.host != host && (each.destination != host || each.server.task.empty()))
+          continue;
+        used += each.vcpus;
+        if (words.size() > 2 && words[2] == host)
+          reply["allocations"][uuid]["resources"]["VCPU"] = each.vcpus;
+      }
+      reply["resource_providers"].push_back({{"name", host}, {"uuid", host}});
+      reply["provider_summaries"][host]["resources"]["VCPU"] = {{"capacity", capacity},
+                                                                {"used", used}};
+    }
+    return reply;
+  }
+
+  asio::ip::tcp::acceptor acceptor_{loop(), {asio::ip::address_v4::loopback(), 0}};
+  std::optional<asio::ssl::context> tls_;
+  int64_t last_migration_ = 0;
+};
+
+}  // namespace gangway

@@ -1,0 +1,106 @@
+#include <absl/strings/str_replace.h>
+
+#include "base/config_table.h"
+#include "ca/authority.h"
+#include "support/mock_openstack.h"
+#include "support/waiting.h"
+
+namespace gangway::nova {
+namespace {
+
+class NovaClient : public testing::Test {
+ protected:
+  MockOpenStack& with_tls(const std::string& address) {
+    return forever<MockOpenStack>(
+        authority_.issue({"api", net::Identity::Role::kViewer}, {address}));
+  }
+  static auto calling(const CloudSettings& settings) {
+    return [settings] { result_of(forever<Cloud>(settings).services()); };
+  }
+  ConfigTable table(const std::string& text) {
+    return ConfigTable::load(scratch_.write("nova.toml", text));
+  }
+
+  Scratch scratch_;
+  const ca::Authority authority_ = ca::Authority::create(scratch_ / "pki");
+  MockOpenStack& mock_ = forever<MockOpenStack>();
+};
+
+TEST_F(NovaClient, LogsInOnceAndAgainWhenItsTokenIsRefused) {
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  Cloud cloud(mock_.settings(scratch_));
+  EXPECT_EQ(result_of(cloud.server("a"))->host, "h1");
+  EXPECT_FALSE(result_of(cloud.server("deleted")));
+  EXPECT_EQ(mock_.logins, 1);
+  mock_.token = "second";
+  scratch_.write("password", mock_.password = "changed");
+  result_of(cloud.migrate("a", "h2"));
+  EXPECT_EQ(mock_.instances["a"].migrations.size(), 1);
+  EXPECT_THAT([&] { result_of(cloud.migrate("a", "h2")); },
+              Fails(Error::kConflict, "Nova answers 409: It is in a task."));
+}
+
+TEST_F(NovaClient, LogsInWithAnApplicationCredential) {
+  CloudSettings settings = mock_.settings(scratch_);
+  settings.application_credential = "id";
+  EXPECT_NO_THROW(calling(settings)());
+  mock_.password = "another";
+  EXPECT_THAT(calling(settings), Fails(Error::kFailed, "logging in at Keystone: it answers 401"));
+}
+
+TEST_F(NovaClient, SendsNoPasswordToAServerThatItCannotVerify) {
+  MockOpenStack& right = with_tls("127.0.0.1");
+  EXPECT_THAT(calling(right.settings(scratch_)), Fails(Error::kFailed, "check nova.ca_file"));
+  MockOpenStack& other = with_tls("127.0.0.2");
+  CloudSettings settings = other.settings(scratch_);
+  settings.ca_file = scratch_ / "pki/ca.pem";
+  EXPECT_THAT(calling(settings), Fails(Error::kFailed, "mismatch"));
+  EXPECT_EQ(right.logins + other.logins, 0);
+
+  settings.auth_url = right.url + "/identity/v3";
+  EXPECT_NO_THROW(calling(settings)());
+  right.catalog_url = mock_.url;
+  EXPECT_THAT(calling(settings), Fails(Error::kFailed, "endpoint for compute has no TLS"));
+}
+
+TEST_F(NovaClient, DoesNotTakeAWrongEndpointForADeletedInstance) {
+  mock_.catalog_url += "/elsewhere";
+  CloudSettings settings = mock_.settings(scratch_);
+  Cloud cloud(settings);
+  EXPECT_THAT([&] { result_of(cloud.server("a")); }, Fails(Error::kFailed, "Nova answers 404"));
+  settings.region = "two";
+  EXPECT_THAT(calling(settings), Fails(Error::kFailed, "check nova.region"));
+}
+
+TEST_F(NovaClient, NamesEachWrongSetting) {
+  scratch_.write("secret", "\xEF\xBB\xBF pass \r\n");
+  scratch_.write("empty", "\n");
+  const std::string good =
+      "auth_url = 'HTTPS://[::1]:5000/v3/'\nuser = 'u'\nproject = 'p'\npassword_file = 'secret'\n";
+  EXPECT_EQ(read_password(read_cloud_settings(table(good)).password_file), " pass ");
+  for (const auto& [from, to, complaint] : std::vector<std::array<const char*, 3>>{
+           {"HTTPS://", "", "auth_url: is not a URL"},
+           {"//", "//me:secret@", "auth_url: is not a URL"},
+           {"5000", "500000", "auth_url: is not a URL"},
+           {"'secret'", "'empty'", "must have one line"},
+           {"project = 'p'", "", "project: missing"},
+           {"project", "application_credential", "user: does not go with"},
+           {"user", "ca_file = 'secret'\nuser", "cannot be read as certificates"}}) {
+    const std::string bad = absl::StrReplaceAll(good, {{from, to}});
+    EXPECT_THAT([&] { read_cloud_settings(table(bad)); }, Fails(Error::kInvalid, complaint));
+  }
+}
+
+TEST_F(NovaClient, IsolatesAProjectOnlyByItsId) {
+  const auto read = [&](const std::string& project) {
+    return read_host_settings(table("user = 'root'\nisolated_projects = ['" + project + "']"));
+  };
+  const std::string id = "43fb7ddfa7ec46198545b049f9467a55";
+  EXPECT_TRUE(read("43FB7DDF-A7EC-4619-8545-B049F9467A55 ").isolates(id));
+  EXPECT_TRUE(read("*").isolates(id));
+  EXPECT_FALSE(read(std::string(32, '0')).isolates(id));
+  EXPECT_THAT([&] { read("finance"); }, Fails(Error::kInvalid, "is not a project's id"));
+}
+
+}  // namespace
+}  // namespace gangway::nova

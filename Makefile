@@ -2,11 +2,11 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run lab/nova-lab tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
+SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
-END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab
+END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab tests/nova/test_driver.py
 # How many end-to-end tests run at once: one for each so many cores, if it can have 3 GiB.
 labs = $(shell awk -v most=$$(($$(nproc) / $1)) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
          if (labs > most) labs = most; print labs ? labs : 1 }' /proc/meminfo)
@@ -22,7 +22,7 @@ PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadg
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long test-upgrade known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt demo-nova linux-guest kvm-host package check test test-long test-upgrade known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
 
 build: configure
 	$(CMAKE_BUILD)
@@ -44,6 +44,9 @@ kvm-host: linux-guest
 
 demo-libvirt: linux-guest
 	$$([ $$(id -u) = 0 ] || echo sudo) $(BUILD)/bin/gangway-lab run scenarios/demo-libvirt.toml
+
+demo-nova: linux-guest
+	$$([ $$(id -u) = 0 ] || echo sudo) env GANGWAY_BIN=$(BUILD)/bin lab/nova-lab demo
 
 package: build
 	@tools/install-packages package

@@ -6,6 +6,9 @@ install(CODE "execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/make-documents
               ${manuals}/doc/gangway COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY ${manuals}/ DESTINATION share)
 install(TARGETS gangway gangwayd)
+# Nova loads a driver only from its own package.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/nova-driver/gangway_nova/
+        DESTINATION lib/python3/dist-packages/nova/virt/gangway PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES gangway.sysusers DESTINATION lib/sysusers.d RENAME gangway.conf)
 install(DIRECTORY examples/ DESTINATION share/gangway)

@@ -49,6 +49,12 @@ def wait_for_port(site: Site, port: int, address: str = CONTROLLER) -> None:
     site.wait_for(f"port {port} of {address}", accepts)
 
 
+class Refusal(LabError):
+    def __init__(self, code: int, text: str) -> None:
+        super().__init__(f"status {code} for {text}")
+        self.code = code
+
+
 class Api:
     def __init__(self, site: Site) -> None:
         self._site = site
@@ -58,6 +64,12 @@ class Api:
 
     def post(self, service: Endpoint, path: str, body: object) -> Any:
         return self._call("POST", service, path, json.dumps(body).encode())
+
+    def put(self, service: Endpoint, path: str, body: object) -> Any:
+        return self._call("PUT", service, path, json.dumps(body).encode())
+
+    def delete(self, service: Endpoint, path: str) -> None:
+        self._call("DELETE", service, path, None)
 
     def create(self, service: Endpoint, collection: str, **fields: object) -> Any:
         """Adds to a collection such as /servers, whose members are wrapped in its singular."""
@@ -105,5 +117,5 @@ class Api:
         finally:
             connection.close()
         if reply.status >= 300:
-            raise LabError(f"{method} {service.url()}{path}: {reply.status} {content.decode()}")
+            raise Refusal(reply.status, f"{method} {service.url()}{path}: {content.decode()}")
         return reply.headers, content

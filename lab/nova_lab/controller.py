@@ -7,7 +7,7 @@ from gangway_lab import linux
 from . import settings
 from .api import CINDER, GLANCE, KEYSTONE, LOGIN, NEUTRON, NOVA, PLACEMENT, REGION
 from .api import Api, wait_for_port
-from .site import CONTROLLER, Compute, Site
+from .site import CONTROLLER, PATIENCE, Compute, Site
 
 _MARIADB_PORT = 3306
 _RABBITMQ_PORT = 5672
@@ -41,7 +41,7 @@ def manage(site: Site, project: str, *arguments: str) -> None:
 
 def _start_queue(site: Site) -> None:
     config = site.etc / "rabbitmq.conf"
-    config.write_text("loopback_users.guest = false\n")
+    config.write_text(f"loopback_users.guest = false\nhandshake_timeout = {PATIENCE * 1000}\n")
     site.start("epmd", "epmd")
     site.start(
         "rabbitmq",
@@ -62,7 +62,8 @@ def _start_database(site: Site) -> None:
     options = ("--no-defaults", "--user=root", f"--datadir={data}", "--innodb-log-file-size=16M")
     site.run("mariadb-install-db", *options)
     access = ("--skip-grant-tables", "--skip-name-resolve", "--socket=/run/mariadb")
-    site.start("mariadb", "mariadbd", *options, *access, "--max-connections=500")
+    limits = ("--max-connections=500", f"--connect-timeout={PATIENCE}")
+    site.start("mariadb", "mariadbd", *options, *access, *limits)
     wait_for_port(site, _MARIADB_PORT)
     script = ";".join(f"CREATE DATABASE {name} CHARSET utf8" for name in settings.DATABASES)
     site.run("mariadb", "--no-defaults", f"--host={CONTROLLER}", f"--execute={script}")

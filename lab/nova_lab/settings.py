@@ -1,8 +1,11 @@
 """The services' configuration files and environment."""
 
 import configparser
+import tomllib
 from collections.abc import Mapping
 from pathlib import Path
+
+from gangway_lab import tables
 
 from .api import KEYSTONE, LOGIN
 from .site import CONTROLLER, PATIENCE, Compute, Site, Word
@@ -29,6 +32,7 @@ def environment(site: Site, packages: Path) -> dict[str, Word]:
         "PYTHONWARNINGS": "ignore",
         "OPENBLAS_NUM_THREADS": "1",
         "EVENTLET_NO_GREENDNS": "yes",
+        "NOVA_LAB_GATES": site.gates,
         "OS_KEYSTONE_CONFIG_DIR": site.etc,
         "OS_PLACEMENT_CONFIG_DIR": site.etc,
         **{f"OS_{key.upper()}": value for key, value in LOGIN.items()},
@@ -40,14 +44,31 @@ def option(site: Site, name: str, host: Compute | None = None) -> str:
     return f"--config-file={_file(site, name, host)}"
 
 
-def write_all(site: Site, hosts: list[Compute]) -> None:
+def write_all(site: Site, hosts: list[Compute], changes: Sections) -> None:
+    """`changes` go into every file."""
     for host in (None, *hosts):
         for name, own in (_of_compute(site, host) if host else _of_controller(site)).items():
             parser = configparser.ConfigParser(interpolation=None)
             parser.read_dict(_of_all())
             parser.read_dict(own)
+            parser.read_dict(changes)
             with _file(site, name, host).open("w") as file:
                 parser.write(file)
+
+
+def add_to_gangway(site: Site, name: str, is_control: bool) -> None:
+    """Gives a gangwayd its table [nova], which it reads when it next starts."""
+    table: dict[str, Word] = {"user": "root"}
+    if is_control:
+        password = site.etc / "gangway-password"
+        password.touch(0o600)
+        password.write_text(f"{LOGIN['password']}\n")
+        table = {"auth_url": LOGIN["auth_url"], "password_file": password}
+        table |= {"user": LOGIN["username"], "project": LOGIN["project_name"]}
+    file = site.lab.host(name).config
+    config = tomllib.loads(file.read_text()) | {"nova": table}
+    config.get("guests", {}).pop("allow", None)  # a real cloud needs no entries either
+    file.write_text(tables.dumps(config))
 
 
 def _file(site: Site, name: str, host: Compute | None) -> Path:
@@ -64,12 +85,17 @@ def _of_all() -> Sections:
             "transport_url": f"rabbit://guest:guest@{CONTROLLER}/",
             "rpc_response_timeout": PATIENCE // 2,
             "state_path": "/var/lib",
+            "service_down_time": PATIENCE,
+            "agent_down_time": PATIENCE,
         },
+        "oslo_messaging_rabbit": {"heartbeat_timeout_threshold": PATIENCE},
         "oslo_concurrency": {"lock_path": "/run/openstack-locks"},
         "keystone_authtoken": {
             **LOGIN,
             "www_authenticate_uri": KEYSTONE.url(),
             "memcached_servers": _MEMCACHED,
+            "memcache_pool_socket_timeout": PATIENCE,
+            "memcache_pool_conn_get_timeout": PATIENCE,
             "service_token_roles": "admin",
             "service_token_roles_required": "true",
         },
@@ -140,6 +166,8 @@ def _of_compute(site: Site, host: Compute) -> dict[str, Sections]:
             "ovs": {
                 "datapath_type": "netdev",  # needs no module in this machine's kernel
                 "bridge_mappings": f"{PHYSICAL_NETWORK}:{PROVIDER_BRIDGE}",
+                "ovsdb_timeout": PATIENCE,
+                "of_inactivity_probe": PATIENCE,
             },
             "securitygroup": {"firewall_driver": "noop"},
             "privsep": _OWN_HELPER,
@@ -148,14 +176,15 @@ def _of_compute(site: Site, host: Compute) -> dict[str, Sections]:
         "nova": {
             "DEFAULT": {
                 "my_ip": host.address,
-                "compute_driver": "libvirt.LibvirtDriver",
+                "compute_driver": "gangway.Driver",
+                "max_concurrent_live_migrations": 0,
                 "instances_path": site.instances,
             },
             "libvirt": {
                 "virt_type": "qemu",
                 "cpu_mode": "none",
                 "live_migration_uri": f"qemu+unix:///system?socket=/run/{PEERS}/%s",
-                "live_migration_inbound_addr": host.address,
+                "live_migration_inbound_addr": host.uplink_address,
             },
             "vnc": {"server_listen": host.address, "server_proxyclient_address": host.address},
             # With these events two threads may activate one port's binding, and fail the instance.

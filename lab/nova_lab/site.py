@@ -5,6 +5,7 @@ of its domains. Every program starts through a script that lays the unpacked pac
 """
 
 import contextlib
+import os
 import shlex
 import subprocess
 import time
@@ -12,10 +13,12 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from gangway_lab import linux, network, processes
+from gangway_lab import libvirt_host, linux, network, processes
 from gangway_lab.errors import LabError
 from gangway_lab.layout import Layout
 
+SOURCE = Path(__file__).resolve().parents[2]
+BIN = Path(os.environ.get("GANGWAY_BIN", SOURCE / "build/bin")).resolve()
 CONTROLLER = "192.168.0.1"  # in the lab's namespaces, which have no route to any other network
 PATIENCE = 600  # seconds for any one step, on a loaded machine
 
@@ -25,7 +28,9 @@ Word = str | Path
 @dataclass(frozen=True)
 class Compute:
     name: str
+    rack: str
     address: str
+    uplink_address: str  # for Nova's own migrations
     network: Path
 
 
@@ -37,6 +42,7 @@ class Site:
         self.etc = self.home / "etc"
         self.logs = self.home / "log"
         self.state = self.home / "state"
+        self.gates = self.home / "gates"  # see volumes.py
         self.instances: Path = self.lab.guests / "nfs"
         self.on_controller = self.root / "controller"
         self.core = self.network_of("core")
@@ -47,23 +53,34 @@ class Site:
         return network.NAMES / f"{self.lab.network_names()}-{part}"
 
     def computes(self) -> list[Compute]:
-        found = []
-        for number, name in enumerate(self.lab.load_scenario().hosts(), 11):
-            libvirtd = int((self.lab.host(name).libvirt_run / "libvirtd.pid").read_text())
-            found.append(Compute(name, f"192.168.0.{number}", Path(f"/proc/{libvirtd}/ns/net")))
+        found: list[Compute] = []
+        for index, rack in enumerate(self.lab.load_scenario().racks.values(), 1):
+            for number, name in enumerate(rack.hosts, len(found) + 11):
+                addresses = f"192.168.0.{number}", f"10.{index}.200.{number}"
+                found.append(Compute(name, rack.name, *addresses, self.network_of(name)))
         return found
+
+    def gangway(self, *words: Word) -> list[Word]:
+        """The command line that gives Gangway these words."""
+        return [BIN / "gangway", "--config", self.lab.client_config, *words]
+
+    def tell_lab(self, verb: str, *words: Word) -> None:
+        linux.tool(BIN / "gangway-lab", verb, "--dir", self.lab.root, *words)
 
     def exists(self) -> bool:
         return self._enter.exists()
 
-    def create(self, packages: Path, environment: Mapping[str, Word]) -> None:
-        for folder in (self.etc, self.logs, self.state):
+    def create(self, packages: Path, driver: Path, environment: Mapping[str, Word]) -> None:
+        drivers = self.home / "usr/lib/python3/dist-packages/nova/virt"
+        for folder in (self.etc, self.logs, self.state, self.gates, drivers):
             folder.mkdir(parents=True)
+        (drivers / "gangway").symlink_to(driver)
+        layers = f"lowerdir={self.home}/usr:{packages}/usr:/usr"
         (self.etc / "hosts").write_text(f"127.0.0.1 localhost\n{CONTROLLER} controller\n")
         (self.etc / "nsswitch.conf").write_text("hosts: files\n")
         steps: list[list[Word]] = [
             ["hostname", "controller"],
-            ["mount", "-nt", "overlay", "-o", f"lowerdir={packages}/usr:/usr", "nova-lab", "/usr"],
+            ["mount", "-nt", "overlay", "-o", layers, "nova-lab", "/usr"],
         ]
         steps += [["mount", "-nB", self.etc / f, f"/etc/{f}"] for f in ("hosts", "nsswitch.conf")]
         steps += [
@@ -119,8 +136,15 @@ class Site:
                 raise LabError(f"waited {PATIENCE} s for {what}; see {self.logs}")
             time.sleep(0.5)
 
-    def kill_all(self) -> None:
-        while pids := [pid for pid in processes.descendants(1) if self._has_entered(pid)]:
+    def kill(self, on: Compute | None = None, naming: str = "") -> None:
+        """Ends OpenStack's processes: all, or those of a host whose command line has that text."""
+
+        def is_meant(pid: int) -> bool:
+            is_there = self._has_entered(pid) and (not on or libvirt_host.host_of(pid) == on.name)
+            return is_there and naming in " ".join(processes.arguments(pid))
+
+        while pids := list(filter(is_meant, processes.descendants(1))):
+            self._daemons = {log: d for log, d in self._daemons.items() if d.pid not in pids}
             processes.kill(pids)
 
     def _has_entered(self, pid: int) -> bool:

@@ -2,10 +2,15 @@
 
 cinder-volume holds each device open. The kernel frees it when its last user ends, so none can be
 left behind, and no volume outlives that service.
+
+A test can hold Nova's preparation or completion of a migration. While VOLUME.connect or
+VOLUME.disconnect exists among the cloud's gates, that request waits, and says so in the file.
 """
 
+import contextlib
 import os
 import stat
+import time
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +18,14 @@ from cinder.volume.driver import CONF, VolumeDriver  # type: ignore[import]
 
 from gangway_lab import linux
 from gangway_lab.libvirt_host import QEMU_USER_ID
+
+
+def _wait_at_gate(name: str) -> None:
+    gate = Path(os.environ["NOVA_LAB_GATES"], name)
+    with contextlib.suppress(FileNotFoundError), gate.open("r+") as file:
+        file.write("waiting\n")
+    while gate.exists():
+        time.sleep(0.1)
 
 
 class LoopDriver(VolumeDriver):  # type: ignore[misc]
@@ -50,11 +63,13 @@ class LoopDriver(VolumeDriver):  # type: ignore[misc]
             os.close(self._held.pop(volume.id))
 
     def initialize_connection(self, volume: Any, connector: object) -> dict[str, object]:
+        _wait_at_gate(f"{volume.id}.connect")
         path = self._folder / volume.id
         return {"driver_volume_type": "local", "data": {"device_path": str(path)}}
 
-    def terminate_connection(self, volume: object, connector: object, **options: object) -> None:
+    def terminate_connection(self, volume: Any, connector: object, **options: object) -> None:
         """Every host always has the device. So there is nothing to undo, and nothing to export."""
+        _wait_at_gate(f"{volume.id}.disconnect")
 
     def create_export(self, context: object, volume: object, connector: object) -> None:
         pass

@@ -67,6 +67,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         manager._init_instance = lambda context, instance: (
             None if self._departures_of(instance.uuid) else init_instance(context, instance)
         )
+        prepare = functools.partial(self._prepare, manager._do_pre_live_migration_from_source)
+        manager._do_pre_live_migration_from_source = prepare
         for each in self._departures:
             utils.spawn(self._resume, each, each in noted, init_instance)
         utils.spawn(self._poll, self._host.get_hostname())
@@ -88,6 +90,24 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             utils.synchronized(uuid)(initialize)()
 
     # ---- At the source
+
+    def _prepare(
+        self,
+        novas_own: Callable[..., Any],
+        context: contexts.RequestContext,
+        dest: str,
+        instance: objects.Instance,
+        block_migration: bool,
+        migration: objects.Migration,
+        *rest: Any,
+    ) -> Any:
+        """A destination that dies meanwhile leaves an attachment, which fails each later attempt."""
+        try:
+            return novas_own(context, dest, instance, block_migration, migration, *rest)
+        except Exception:
+            with logging_failure(f"settle the records of {instance.uuid}"):
+                records.Records(self._manager, migration.uuid).settle("error")
+            raise
 
     def live_migration(
         self,
@@ -171,22 +191,51 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         if not (completed and self._departures_of(event.uuid)):
             super().emit_event(event)
 
-    def destroy(
-        self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
-    ) -> None:
+    # ---- Orders that cross a move
+
+    def _end_moves(self, context: contexts.RequestContext, instance: objects.Instance) -> Any:
+        """Returns the instance as it is afterwards, or None if it is deleted."""
         for departure in self._departures_of(instance.uuid):
             departure.claim.abort()
             departure.ended.wait()
-        if instance.task_state != task_states.DELETING or instance.host != CONF.host:
-            return super().destroy(context, instance, *rest, **named)
-        current = records.find_instance(context, instance.uuid)
-        if current and current.host != CONF.host:
-            self._manager.compute_rpcapi.terminate_instance(context, current, current.get_bdms())
+        return records.find_instance(context, instance.uuid)
+
+    def reboot(
+        self,
+        context: contexts.RequestContext,
+        instance: objects.Instance,
+        network_info: Any,
+        reboot_type: str,
+        *rest: Any,
+        **named: Any,
+    ) -> None:
+        was_moving = bool(self._departures_of(instance.uuid))
+        now = self._end_moves(context, instance)
+        if not now or (now.host == CONF.host and not was_moving):
+            return super().reboot(context, instance, network_info, reboot_type, *rest, **named)
+
+        def order_again() -> None:
+            """Its host, or the connections of its volumes, have changed."""
+            is_hard = reboot_type == "HARD"
+            now.task_state = task_states.REBOOTING_HARD if is_hard else task_states.REBOOTING
+            now.save(expected_task_state=[None])
+            self._manager.compute_rpcapi.reboot_instance(context, now, None, reboot_type)
+
+        # The manager has this lock until it has ended the task here.
+        utils.spawn(utils.synchronized(instance.uuid)(order_again))
+
+    def destroy(
+        self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
+    ) -> None:
+        is_deletion = instance.task_state == task_states.DELETING and instance.host == CONF.host
+        now = self._end_moves(context, instance)
+        if is_deletion and now and now.host != CONF.host:
+            self._manager.compute_rpcapi.terminate_instance(context, now, now.get_bdms())
             raise exception.InstanceNotFound(instance_id=instance.uuid)
         super().destroy(context, instance, *rest, **named)
         ports = [vif["id"] for vif in instance.get_network_info()]
         for last in records.find_migrations(instance_uuid=instance.uuid)[-1:]:
-            if last.is_live_migration and last.status != "completed":
+            if is_deletion and last.is_live_migration and last.status != "completed":
                 with logging_failure(f"free what migration {last.uuid} holds"):
                     records.Records(self._manager, last.uuid).erase("cancelled", ports)
 
@@ -257,10 +306,11 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     # ---- Against a second copy
 
-    def instance_on_disk(self, instance: objects.Instance) -> bool:
-        """Only an evacuation asks this, before it takes the instance's ports and volumes."""
-        self._refuse_second_copy(instance)
-        return super().instance_on_disk(instance)
+    def instance_exists(self, instance: objects.Instance) -> bool:
+        """An evacuation asks this first, before it takes the instance's ports and volumes."""
+        if instance.task_state == task_states.REBUILDING:
+            self._refuse_second_copy(instance)
+        return super().instance_exists(instance)
 
     def _hard_reboot(
         self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any

@@ -11,7 +11,6 @@ from nova import context as contexts
 from nova import exception, objects
 from nova.compute import task_states
 from nova.compute.manager import ComputeManager
-from nova.network import neutron
 from nova.virt import block_device
 from nova.volume import cinder
 
@@ -82,12 +81,12 @@ class Records:
 
     def erase(self, status: str, ports: Iterable[str]) -> None:
         """Removes what the migration holds for a deleted instance. Nova's deletion leaves that."""
-        client = neutron.get_client(self._context, admin=True)
-        for port in ports:
-            if any(p["device_id"] in ("", self._uuid) for p in client.list_ports(id=port)["ports"]):
-                for binding in client.get(client.port_bindings_path % port)["bindings"]:
-                    if binding["status"] == "INACTIVE":
-                        client.delete_port_binding(port, binding["host"])
+        network = self._manager.network_api
+        for uuid in ports:
+            for port in network.list_ports(self._context, id=uuid)["ports"]:
+                if port["device_id"] in ("", self._uuid):  # or another instance has it by now
+                    for host in self._ends - {port["binding:host_id"]}:
+                        network.delete_port_binding(self._context, uuid, host)
         for attachment in self._attachments():
             self._manager.volume_api.attachment_delete(self._context, attachment.id)
         self._close(status)
@@ -157,7 +156,9 @@ class Records:
         if instance.host == home and task != task_states.MIGRATING:
             return
         if instance.host != home:
-            instance.apply_migration_context()
+            claim = instance.migration_context  # may be that of an evacuation which has failed
+            if claim and claim.migration_id == self._migration.id:
+                instance.apply_migration_context()
             instance.host, instance.node = home, node
         instance.drop_migration_context()
         if task == task_states.MIGRATING:

@@ -4,6 +4,7 @@
 
 #include "base/names.h"
 #include "base/pool.h"
+#include "nova/shallow_json.h"
 
 namespace gangway::nova {
 namespace {
@@ -29,7 +30,7 @@ std::string message_in(const Json& reply) {
 }
 
 Json read_reply(std::string_view service, const HttpClient::Response& response) {
-  Json reply = response.body.empty() ? Json() : Json::parse(response.body, nullptr, false);
+  Json reply = response.body.empty() ? Json() : parse_shallow(response.body);
   const int status = response.status;
   if (status / 100 == 2) {
     if (reply.is_discarded()) throw Error(Error::kUnknown, "{}'s answer is not JSON", service);

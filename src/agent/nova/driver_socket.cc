@@ -9,6 +9,8 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/basic_stream.hpp>
 
+#include "nova/shallow_json.h"
+
 namespace gangway::agent {
 namespace {
 
@@ -26,7 +28,7 @@ Task<> serve_call(Local::socket socket, Answer answer) {
     stream.expires_after(kTimeout);
     co_await asio::async_read_until(stream, asio::dynamic_buffer(line, kMaxLineBytes), '\n',
                                     asio::redirect_error(asio::use_awaitable, failed));
-    Json call = Json::parse(line, nullptr, false);
+    Json call = nova::parse_shallow(line);
     if (failed || !call.is_object())
       throw Error(Error::kInvalid, "a call is one line with a JSON object, of 1 MiB at most");
     co_return co_await answer(std::move(call));

@@ -15,6 +15,18 @@ std::string cordon_of(const nova::ComputeService& service) {
   return is_own ? service.reason.substr(kReason.size()) : "";
 }
 
+Names hosts_with_namesakes(const ClusterView& cluster) {
+  std::map<std::string_view, std::string> named;
+  Names found;
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    const std::string& name = cluster.inventory.listing(host).nova.host();
+    if (name.empty() || !cluster.racks.live(host)) continue;
+    if (const auto [first, is_new] = named.try_emplace(name, host); !is_new)
+      found.insert({host, first->second});
+  }
+  return found;
+}
+
 bool NovaCordons::lags_at(const std::string& host) const {
   return !cluster_.inventory.listing(host).nova.host().empty() &&
          (!told_ || told_->contains(host) != cluster_.records.cordoned(host));
@@ -39,12 +51,14 @@ void NovaCordons::step(const Changes& changes) {
 
 Task<> NovaCordons::tell_nova() {
   const auto services = co_await cloud_.services();
+  const Names doubtful = hosts_with_namesakes(cluster_);
   Names cordoned;
   std::vector<std::pair<std::string, std::string>> changes;  // a service, and its reason if any
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
     const std::string& name = cluster_.inventory.listing(host).nova.host();
     if (name.empty() || !cluster_.records.cordoned(host)) continue;
     cordoned.insert(host);
+    if (doubtful.contains(host)) continue;
     const nova::ComputeService& service = value_at(services, name);
     if (!service.id.empty() && (!service.is_disabled || service.is_disabled_by_itself()))
       changes.emplace_back(service.id, std::string(kReason) + host);

@@ -8,6 +8,9 @@ namespace gangway::control {
 // The host for whose cordon Gangway has disabled this service. Empty if it has not.
 std::string cordon_of(const nova::ComputeService& service);
 
+// The hosts that give the same name in Nova as another. Gangway would act on the wrong one.
+Names hosts_with_namesakes(const ClusterView& cluster);
+
 // Keeps the compute service of each cordoned host disabled, so that Nova starts nothing there. The
 // reason that it gives Nova is its only record, so it never enables what others have disabled.
 // Loop only.

@@ -22,6 +22,11 @@ bool NovaLimits::is_prepared_for(const proto::GuestRecord& guest) const {
   return migration != nullptr && migration->is_wanted();
 }
 
+bool NovaLimits::has_namesake(const std::string& host) {
+  if (!with_namesakes_) with_namesakes_ = hosts_with_namesakes(cluster_);
+  return with_namesakes_->contains(host);
+}
+
 const NovaLimits::Refusal& NovaLimits::refusal_by(const std::string& host) {
   const auto [entry, is_new] = refusals_.try_emplace(host);
   Refusal& refusal = entry->second;
@@ -31,6 +36,8 @@ const NovaLimits::Refusal& NovaLimits::refusal_by(const std::string& host) {
   if (name.empty()) {
     refusal = {"has no nova-compute that runs Gangway's driver",
                !cluster_.racks.live(host) || !cluster_.inventory.knows(host)};
+  } else if (has_namesake(host)) {
+    refusal = {"has another host's name in Nova"};
   } else if (service.id.empty()) {
     refusal = {"has no compute service in Nova"};
   } else if (service.is_disabled && cordon_of(service).empty()) {
@@ -46,6 +53,7 @@ NovaLimits::Refusal NovaLimits::refusal_of(const proto::GuestRecord& guest,
   if (!ledger::has_driver(guest.definition())) return {};
   if (!cluster_.nova) return {"Nova manages it, and the coordinator's configuration has no [nova]"};
   if (is_prepared_for(guest)) return {};
+  if (has_namesake(guest.owner())) return {"its host has another host's name in Nova"};
   const NovaCapacity& known = cluster_.nova->capacity;
   if (!known.error.empty()) return {"OpenStack cannot be asked: " + known.error, true};
   const std::string& uuid = guest.definition().libvirt().uuid();

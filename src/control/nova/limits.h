@@ -26,6 +26,7 @@ class NovaLimits {
 
  private:
   const Refusal& refusal_by(const std::string& host);
+  bool has_namesake(const std::string& host);
   bool is_prepared_for(const proto::GuestRecord& guest) const;
   int add_resource(placement::Problem& problem, const Numbering& hosts, const std::string& name);
   void add_group(placement::Problem& problem, const Numbering& hosts, const std::string& uuid);
@@ -35,6 +36,7 @@ class NovaLimits {
   std::map<std::string, Refusal> refusals_;  // by host
   std::map<int, Refusal> closed_;            // the same, by its number in the problem
   bool may_count_twice_ = false;             // a migration that Placement has, or that is ending
+  std::optional<Names> with_namesakes_;
   Numbering stocks_;
   std::vector<std::string> lacks_;  // by stock: what a host has when that is used up
 };

@@ -19,6 +19,23 @@ constexpr Duration kFinishAgain = 5s;
 constexpr Duration kTimeToMend = 45s;
 constexpr Duration kOldAge = 10min;
 
+bool is_off(const ClusterView& cluster, const std::string& host) {
+  const auto& hosts = cluster.ledger.hosts;
+  const bool is_forgotten = hosts.find(host) == nullptr && !hosts.unreadable().contains(host);
+  return is_forgotten || cluster.fencing.is_known_off(host);
+}
+
+// Any driver can mend the records. Until one has, the instance cannot even be evacuated.
+std::string finisher(const ClusterView& cluster, const std::string& destination) {
+  if (!is_off(cluster, destination)) return destination;
+  std::vector<std::string> able;
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    if (cluster.racks.live(host) && !cluster.inventory.listing(host).nova.host().empty())
+      able.push_back(host);
+  }
+  return able.empty() ? destination : able[random_id() % able.size()];
+}
+
 }  // namespace
 
 bool NovaMigration::is_wanted() const {
@@ -134,9 +151,7 @@ Task<bool> NovaMigration::take_a_step() {
   const proto::NovaKeeper keeper = ledger::keeper_of(cluster_.ledger, stored);
   facts_.is_moving = keeper.is_moving();
   facts_.has_moved = !keeper.moved_to().empty();
-  facts_.is_source_off = silence && cluster_.fencing.is_known_off(record.source());
-  facts_.is_source_off |= cluster_.ledger.hosts.find(record.source()) == nullptr &&
-                          cluster_.ledger.hosts.unreadable().empty();  // it has been forgotten
+  facts_.is_source_off = silence && is_off(cluster_, record.source());
   facts_.is_old = now() > began + kOldAge;
   facts_.has_asked_to_finish = first_finish_.has_value();
   facts_.has_tried_to_mend = first_finish_ && now() > *first_finish_ + kTimeToMend;
@@ -216,8 +231,9 @@ Task<> NovaMigration::have_destination_finish() {
   request.set_uuid(uuid);
   request.set_migration(facts_.migration->uuid);
   request.set_has_moved(facts_.has_moved);
-  if (const auto error = co_await try_await(call<proto::Done>(record.destination(), request)))
-    throw Error(error->kind(), "having {} finish it: {}", record.destination(), error->what());
+  const std::string host = finisher(cluster_, record.destination());
+  if (const auto error = co_await try_await(call<proto::Done>(host, request)))
+    throw Error(error->kind(), "having {} finish it: {}", host, error->what());
   if (!first_finish_) first_finish_ = now();
   next_finish_ = now() + kFinishAgain;
 }

@@ -120,16 +120,13 @@ Task<std::vector<proto::Finding>> Nova::examine() {
                            "Check [nova] on the control hosts. Its user needs the role admin."));
     co_return findings;
   }
-  std::map<std::string, std::string> named;
+  for (const std::string& host : hosts_with_namesakes(cluster_)) {
+    add(host, net::problem("nova", "each has another host's name in Nova",
+                           "Give each its own `host` in nova.conf."));
+  }
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
     const proto::Inventory::Nova& names = cluster_.inventory.listing(host).nova;
     if (names.host().empty()) continue;
-    if (const auto [first, is_new] = named.try_emplace(names.host(), host); !is_new) {
-      for (const std::string& each : {host, first->second}) {
-        add(each, net::problem("nova", "Nova knows each of these as " + names.host(),
-                               "Give each its own `host` in nova.conf."));
-      }
-    }
     if (!capacity.services.contains(names.host()) || !capacity.providers.contains(names.node())) {
       add(host, net::problem("nova", "Nova or Placement does not know its nova-compute",
                              "Check nova.auth_url and nova.region on the control hosts."));

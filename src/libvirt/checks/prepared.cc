@@ -20,10 +20,11 @@ std::shared_ptr<void> Preparations::add(const std::string& uuid,
   return kept;
 }
 
-void Preparations::add_entries(const std::string& uuid, std::vector<std::string>& allowed) {
+guest::Settings Preparations::added_to(guest::Settings settings, const std::string& uuid) {
   const std::lock_guard lock(mutex_);
   if (const auto own = entries_.contains(uuid) ? entries_[uuid].lock() : nullptr)
-    allowed.insert(allowed.end(), own->begin(), own->end());
+    settings.allow.insert(settings.allow.end(), own->begin(), own->end());
+  return settings;
 }
 
 pugi::xml_document with_own_taps(pugi::xml_node domain, const Allowed& allowed) {

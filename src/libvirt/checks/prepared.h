@@ -15,7 +15,7 @@ class Preparations {
  public:
   // It counts while the result lives.
   std::shared_ptr<void> add(const std::string& uuid, const guest::DomainHost::Prepared& prepared);
-  void add_entries(const std::string& uuid, std::vector<std::string>& allowed);
+  guest::Settings added_to(guest::Settings settings, const std::string& uuid);
 
  private:
   std::mutex mutex_;

@@ -85,8 +85,8 @@ class Host final : public guest::DomainHost {
   std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
                                       const Path& directory, std::string_view offer) override {
     const auto use = use_placeholder(definition.libvirt().uuid());
-    return receive_instance(settings_for(definition.libvirt().uuid()), definition, directory,
-                            offer);
+    return receive_instance(prepared_.added_to(settings_, definition.libvirt().uuid()), definition,
+                            directory, offer);
   }
   std::unique_ptr<guest::Vmm> adopt(const proto::GuestDefinition& definition,
                                     const Path& directory) override {
@@ -175,9 +175,8 @@ class Host final : public guest::DomainHost {
 
   std::string check_destination_xml(const std::string& uuid, const std::string& xml,
                                     proto::SavedDomain& saved) override {
-    std::string checked = connection_.call("comparing the hardware", uuid, [=](virConnectPtr to) {
-      return as_offered(get_domain(to, uuid), xml);
-    });
+    const auto begin = [=](virConnectPtr to) { return as_offered(get_domain(to, uuid), xml); };
+    std::string checked = connection_.call("comparing the hardware", uuid, begin);
     pack_xml(checked, saved);
     return checked;
   }
@@ -346,14 +345,8 @@ class Host final : public guest::DomainHost {
   static constexpr Duration kStartTimeout = 2min;
   static constexpr Duration kReloadTimeout = 10s;
 
-  guest::Settings settings_for(const std::string& uuid) {
-    guest::Settings settings = settings_;
-    prepared_.add_entries(uuid, settings.allow);
-    return settings;
-  }
-
   Allowed allowed_for(const proto::SavedDomain& saved, const std::string& uuid = "") {
-    return {settings_for(uuid).allow,
+    return {prepared_.added_to(settings_, uuid).allow,
             Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
   }
 

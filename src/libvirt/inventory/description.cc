@@ -102,10 +102,8 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
         "a disk of it is served by its own host, and another host's server may have other data");
   }
   const pugi::xml_node labels = own_metadata(domain);
-  libvirt.set_manager(first_sign(domain, kManagers));
-  if (libvirt.manager().empty()) {
-    libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
-  }
+  libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
+  if (libvirt.manager().empty()) libvirt.set_manager(first_sign(domain, kManagers));
   read_labels(labels, domain.select_node(kNovaProject).attribute().value(), definition);
   return definition;
 }

@@ -200,6 +200,14 @@ TEST_F(NovaTest, HasTheDestinationFinishOnceTheSourceIsKnownToBeOff) {
     EXPECT_TRUE(to_finish_->has_moved());
     EXPECT_EQ(to_finish_->migration(), instance().migrations[0].uuid);
     EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
+
+    const std::string destination = *verdicts().begin();
+    co_await racks_->add_libvirt(destination);
+    co_await go_away(destination);
+    co_await confirm_off(destination);
+    co_await depose();
+    to_finish_->Clear();
+    co_await eventually([&] { return to_finish_->has_moved(); });  // by a third host
     instance().server = {instance().destination, "ACTIVE"};
     instance().migrations[0].status = "completed";
     co_await eventually([&] { return control_->ledger.nova.all().empty(); });
@@ -249,6 +257,13 @@ TEST_F(NovaTest, TheDryRunAndTheDoctorNameWhatIsWrong) {
   test(1, [&]() -> Task<> {
     instance().server.status = "RESCUE";
     EXPECT_THAT(co_await plan(), testing::ElementsAre(HasSubstr("Nova has it as RESCUE")));
+    for (const std::string& name : {kSource, kFirst}) {
+      racks_->libvirt(kFirst).nova.set_host(in_nova(name));
+      co_await eventually(
+          [&] { return cluster().inventory.listing(kFirst).nova.host() == in_nova(name); });
+      EXPECT_EQ((co_await plan()).contains("its host has another host's name in Nova"),
+                name == kSource);
+    }
     mock_.token = mock_.password = "changed";
     EXPECT_THAT((co_await examine_nova(cluster())).back().text(),
                 HasSubstr("Keystone: it answers 401"));

@@ -14,8 +14,7 @@ TEST(Prepared, AnArrivalMayUseOnlyWhatWasPreparedForIt) {
   const auto neighbours = preparations.add("v", {{"tap-other"}, {"/dev/other"}});
   const auto check = [&](const std::string& device) {
     return [&, device] {
-      Allowed allowed;
-      preparations.add_entries("u", allowed);
+      const Allowed allowed = preparations.added_to({}, "u").allow;
       checked_xml(nullptr, "<domain><uuid>u</uuid><devices>" + device + "</devices></domain>", "u",
                   allowed);
     };
@@ -40,12 +39,17 @@ TEST(Prepared, AnArrivalMayUseOnlyWhatWasPreparedForIt) {
   EXPECT_THROW(disk("/dev/own")(), Error);
 }
 
-TEST(Prepared, NovasProjectIsTheTenant) {
+TEST(Prepared, NovasProjectIsTheTenantAndALabelKeepsGangwayAway) {
   const pugi::xml_document xml = parse_xml(
       "<domain><metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'>"
       "<n:owner><n:user uuid='1'/><n:project uuid='43fb'>admin</n:project></n:owner>"
       "</n:instance></metadata></domain>");
   EXPECT_EQ(read_definition(xml.first_child()).tenant(), "43fb");
+
+  pugi::xml_node label = xml.first_child().child("metadata").append_child("guest");
+  label.append_attribute("xmlns") = kMetadataUri;
+  label.append_attribute("manager") = "nobody";
+  EXPECT_EQ(read_definition(xml.first_child()).libvirt().manager(), "nobody");
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "sim/fakes/libvirt.h"
 #include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
+#include "sim/staging.h"
 #include "sim/unreadable.h"
 
 namespace gangway::sim {
@@ -282,6 +283,7 @@ void run_domain_workload(uint64_t seed) {
   if (world().damages_records) damage_records_now_and_then([] { return busy; });
   if (!world().one_in(3)) use_virsh_now_and_then(world().one_in(2) ? 300ms : 5s);
   for (const char* rack : {"r1", "r2"}) {
+    stage_if_asked(rack, kCap);
     const auto done = drain(rack);
     world().run_until([&] { return *done; }, 15s);
     if (*done && world().one_in(2)) continue;

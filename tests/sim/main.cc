@@ -218,6 +218,7 @@ int main(int argc, char** argv) {
   //   --full-uplinks nothing yet (bugs/simulator-fills-an-uplink-only-by-chance.md)
   //   --standstills  not measured (bugs/guest-that-stands-still-is-listed-as-running.md)
   //   --unreadable   four bugs (missing-answers.md)
+  //   --staging      see staging.md
   //   --steering     not measured (resends.md)
   bool stalls = false;
   app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
@@ -231,6 +232,8 @@ int main(int argc, char** argv) {
   app.add_flag("--standstills", standstills, "Long faults in a pause, which leave the hosts live");
   app.add_flag("--unreadable", gangway::sim::world().damages_records,
                "With --domains or --standstills: records are unreadable for a while");
+  app.add_flag("--staging", gangway::sim::world().stages,
+               "Alone, or with --domains or --steering: each rack is staged before its drain");
   bool steering = false;
   app.add_flag("--steering", steering, "No faults, but pauses, cancellations and slow links");
   bool throttles = false;

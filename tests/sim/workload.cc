@@ -10,6 +10,7 @@
 #include "sim/fakes/wire.h"
 #include "sim/faults.h"
 #include "sim/slow_hosts.h"
+#include "sim/staging.h"
 #include "sim/stalls.h"
 #include "sim/throttles.h"
 #include "sim/unreadable.h"
@@ -149,6 +150,9 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   if (world().one_in(4)) request.set_max_pause_us(5'000'000);  // so that final rounds are large
   spdlog::info("draining {} at {}", rack, format_bit_rate(cap));
   const Time began = now();
+  const bool strikes_staging = world().stages && faults != nullptr && world().one_in(2);
+  if (strikes_staging) faults->begin();
+  stage_if_asked(rack, cap);
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
       [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
@@ -156,7 +160,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   std::optional<SlowHosts> slow_hosts;
   if (world().one_in(2)) slow_hosts.emplace();
   if (faults != nullptr) {
-    faults->begin();
+    if (!strikes_staging) faults->begin();
     world().run_until([&] { return *done; }, world().between(2s, 15s));
     faults->end();
     // An order to pause may have been slower than the order to go on.
@@ -177,6 +181,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
 // Pauses a drain, and perhaps cancels it, while nothing fails. Returns whether it emptied its rack.
 bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
   const Time began = now();
+  stage_if_asked(request.places(0), request.cap_bits_per_second());
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
       [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });

@@ -91,6 +91,7 @@ class World {
   std::mt19937_64 random;
   uint64_t hiccup_odds = 0;      // 0: never
   bool damages_records = false;  // with --unreadable
+  bool stages = false;           // with --staging
   Process* current = nullptr;    // whose code is running
   std::deque<Machine> machines;
   Time vault_written_at;  // on any of them

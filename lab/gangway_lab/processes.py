@@ -113,6 +113,15 @@ def wait_until(holds, pids):
             time.sleep(0.001)
 
 
+def freeze(pids: list[int]) -> None:
+    """Returns once they have stopped. SIGSTOP wakes one thread; the others run until it does."""
+    for process in map(_pinned, pids):
+        send([process], signal.SIGSTOP)
+        with contextlib.suppress(*_GONE):
+            threads = os.listdir(f"/proc/{process}/task")
+            wait_until(lambda thread: _status(thread)[:1] not in ([b"R"], [b"S"]), threads)
+
+
 def kill(pids):
     """Returns once none of them can run."""
     doomed = list(map(_pinned, pids))

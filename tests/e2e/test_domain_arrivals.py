@@ -153,7 +153,7 @@ def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(l
     fleet = Fleet(lab)
     start(lab, fleet, "web")
     with drain_held(lab, "web", "paused") as (drain, qemu, destination):
-        processes.send([qemu], signal.SIGSTOP)
+        processes.freeze([qemu])
     wait_for(lambda: is_held_on(lab, destination))
     lab.command("strike", "pause", "store-quorum")
     processes.send([qemu], signal.SIGCONT)
@@ -162,7 +162,7 @@ def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(l
     time.sleep(0.5)
     with pytest.raises(libvirt.libvirtError):
         fleet.domain(destination, "web").jobInfo()
-    os.kill(libvirtd_of(lab, destination), signal.SIGSTOP)
+    processes.freeze([libvirtd_of(lab, destination)])
     lab.command("undo", "pause")
 
     # On a very slow machine the move may be aborted first. The guest must run on all the same.

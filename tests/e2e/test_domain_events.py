@@ -209,7 +209,7 @@ def test_a_suspended_domain_can_be_resized_after_an_abort_and_after_a_move(lab):
     wait_for(lambda: breakpoints.caught_on("web", "paused"))
     # The source's QEMU saves its state, and the destination's never loads it.
     ((arriving, there),) = (x for x in qemu_processes(lab, "web").items() if x[1] != SOURCE)
-    os.kill(arriving, signal.SIGSTOP)
+    processes.freeze([arriving])
     breakpoints.release("web", "paused", None)
     wait_for(lambda: is_held_on(lab, there))
     processes.kill([arriving])
@@ -247,7 +247,7 @@ def test_a_pause_that_qemu_begins_while_a_round_is_stuck_is_ended(lab):
     (qemu,) = qemu_processes(lab, "web")
     with in_last_rounds(lab, guest, max_pause="5s") as (drain, destination):
         time.sleep(1)  # or QEMU may be stopped before its stream has been read ahead
-        os.kill(qemu, signal.SIGSTOP)
+        processes.freeze([qemu])
     # The source asks for the pause, and sends more rounds while it waits for QEMU.
     wait_for(lambda: is_held_on(lab, SOURCE) or guest.aborts(), 120)
     lab.command("strike", "pause", destination)

@@ -94,12 +94,12 @@ def test_the_second_hook_does_not_say_moved_of_a_domain_that_goes_back(lab):
     fleet, records = with_hooks(lab, [], "true")
     start(lab, fleet, "web")
     with drain_held(lab, "web", "paused") as (drain, qemu, destination):
-        processes.send([qemu], signal.SIGSTOP)
+        processes.freeze([qemu])
     wait_for(lambda: is_held_on(lab, destination))
     lab.command("strike", "pause", "store-quorum")
     processes.send([qemu], signal.SIGCONT)
     wait_for(lambda: has_loaded(qemu))
-    os.kill(libvirtd_of(lab, destination), signal.SIGSTOP)
+    processes.freeze([libvirtd_of(lab, destination)])
     lab.command("undo", "pause")
     # On a very slow machine the move may be aborted before its handover.
     wait_for(lambda: lab.vms()["web"]["host"] != SOURCE or records())

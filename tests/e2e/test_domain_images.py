@@ -9,6 +9,7 @@ from pathlib import Path
 
 import libvirt
 import pytest
+from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, Guest, patient_fleet
@@ -75,7 +76,7 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
     guest, path, own, link = begin("late")
     with drain_held(lab, "late", "paused") as drain:
         ((arriving, there),) = (x for x in qemu_processes(lab, "late").items() if x[1] != SOURCE)
-        os.kill(arriving, signal.SIGSTOP)
+        processes.freeze([arriving])
     wait_for(lambda: is_held_on(lab, there), 120)
     replace(path)
     os.kill(arriving, signal.SIGCONT)

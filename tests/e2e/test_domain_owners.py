@@ -6,8 +6,6 @@ owner at each write, so a disk must never be given to root while the guest has i
 
 import contextlib
 import json
-import os
-import signal
 import subprocess
 from pathlib import Path
 
@@ -125,7 +123,7 @@ def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):
     guest = Guest(lab, fleet, "db")
     with guest.held("resumed"):
         spare = guest.qemu(at_source=True)
-        os.kill(libvirtd_of(lab, SOURCE), signal.SIGSTOP)
+        processes.freeze([libvirtd_of(lab, SOURCE)])
     # The source asks in vain for the end of its copy, and tries again.
     tries = ("will try again: ", "ending its process instead")
     wait_for(lambda: any(each in fleet.log(SOURCE) for each in tries), 300)
@@ -166,7 +164,7 @@ def test_the_sources_copy_dies_while_no_daemon_holds_a_lock(lab, setting):
     # The first attempt is aborted after the save, and the guest runs on at its source.
     with guest.held("paused") as drain:
         arriving, there = guest.qemu(at_source=False)
-        os.kill(arriving, signal.SIGSTOP)
+        processes.freeze([arriving])
     wait_for(lambda: is_held_on(lab, there))
     processes.kill([arriving])
 

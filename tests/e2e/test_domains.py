@@ -174,7 +174,7 @@ def test_a_libvirtd_that_hangs_or_restarts_holds_up_only_its_own_host(lab):
     lab.command("strike", "kill-libvirtd", SOURCE)
     lab.command("undo", "kill-libvirtd")
     hung = [libvirtd_of(lab, host) for host in (FIRST, "r01-h02")]
-    processes.send(hung, signal.SIGSTOP)
+    processes.freeze(hung)
     try:
         drain = lab.start_drain("r01")
         wait_for(lambda: fleet.running()["web"] not in (SOURCE, FIRST))

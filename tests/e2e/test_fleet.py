@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import re
-import signal
 import subprocess
 import time
 from pathlib import Path
@@ -39,7 +38,7 @@ def traced(pid, log, *options):
 def test_all_domains_move_although_storage_is_slow_and_other_hosts_hang(lab):
     start_tiny(lab, 8, hosts=(1, 4))
     lab.command("strike", "pause", "r02-h04")
-    processes.send([libvirtd_of(lab, "r02-h03")], signal.SIGSTOP)
+    processes.freeze([libvirtd_of(lab, "r02-h03")])
     slow = [f"--trace-path={disk}" for disk in (lab.layout.guests / "nfs").glob("*.qcow2")]
     slow += ["--trace=%file", "--inject=%file:delay_enter=400ms"]
     with contextlib.ExitStack() as stack:

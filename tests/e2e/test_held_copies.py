@@ -63,7 +63,7 @@ def with_disk(lab, fleet, name):
 def root_arrived(lab, name, in_pause=lambda destination: None):
     """Yields as drain_held(), while the destination's QEMU is stopped before it has loaded."""
     with drain_held(lab, name, "paused") as (drain, qemu, destination):
-        processes.send([qemu], signal.SIGSTOP)
+        processes.freeze([qemu])
         in_pause(destination)
     wait_for(lambda: is_held_on(lab, destination))
     yield drain, qemu, destination
@@ -316,7 +316,7 @@ def test_an_emulated_guests_pause_is_reported_whole_though_its_destination_dies_
             if "gangway-guest" in str(processes.arguments(pid)[:1])
             and pid != lab.log("web-0001")[0]["pid"]
         ]
-        processes.send(arriving, signal.SIGSTOP)
+        processes.freeze(arriving)
     wait_for(lambda: any(run_dir.glob("*/paused-since")))  # the root has arrived
     began = time.monotonic()
     breakpoints = Breakpoints(lab.layout)

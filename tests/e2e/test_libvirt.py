@@ -1,7 +1,6 @@
 """Domains that libvirt was running before any Gangway daemon started."""
 
 import re
-import signal
 from xml.etree import ElementTree
 
 import libvirt
@@ -84,7 +83,7 @@ def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_re
         # The source's QEMU saves its state, and the destination's never loads it.
         found = qemu_processes(lab, "linux-0001")
         arriving = [pid for pid, host in found.items() if host != "r01-h01"]
-        processes.send(arriving, signal.SIGSTOP)
+        processes.freeze(arriving)
         breakpoints.release("linux-0001", "paused", None)
         wait_for(lambda: "aborted" in lab.layout.host("r01-h01").log.read_text())
         processes.kill(arriving)

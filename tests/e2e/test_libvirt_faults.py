@@ -24,6 +24,7 @@ from virt import (
     has_loaded,
     incoming_qemus_held,
     is_held_on,
+    libvirtd_of,
     linux,
     move_files,
     qemu_processes,
@@ -123,7 +124,7 @@ class Move:
         """The source's QEMU has sent everything, and the destination's has not loaded it."""
         with self.paused():
             pid, host = self.qemu("destination")
-            processes.send([pid], signal.SIGSTOP)
+            processes.freeze([pid])
         try:
             # The destination notes its hold once it has the root and the device state.
             wait_for(lambda: is_held_on(self._lab, host))
@@ -203,6 +204,7 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
     # Once that host is confirmed off, the source keeps the domain, shut off.
     may_stop |= may_reboot and end == "destination"
 
+    libvirtd = processes.Process(libvirtd_of(lab, SOURCE))
     with Observer(lab, GUEST) as observer:
         move = Move(lab, observer)
         with getattr(move, phase)():
@@ -216,6 +218,12 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
         if fault != "kill-qemu":
             time.sleep(FAULTS[fault])
             lab.command("undo", fault)
+        elif end == "source":
+            # libvirtd 9.0 can crash of this, as it does with virsh. systemd would restart it.
+            wait_for(lambda: move.drain.poll() is not None or not processes.is_alive(libvirtd), 300)
+            if not processes.is_alive(libvirtd):
+                lab.command("strike", "kill-libvirtd", SOURCE)
+                lab.command("undo", "kill-libvirtd")
         status = move.drain.wait(300)
         states = ("running", "shut off") if may_stop else ("running",)
         host, state = observer.wait_until_in_one_place(autostart=True, states=states)
@@ -301,7 +309,9 @@ def test_a_domain_can_be_started_without_a_lost_host_which_is_fenced_if_it_retur
         lab.command("undo", "power-loss")
         observer.hosts.wait_for_libvirtd(lost)
         if observer.hosts.copy(lost, GUEST):
-            with pytest.raises(libvirt.libvirtError, match=FENCED):
+            # So early, the host may have only the placeholder, which cannot be started at all.
+            refusal = f"{FENCED}|gangway-placeholder" if phase == "preparing" else FENCED
+            with pytest.raises(libvirt.libvirtError, match=refusal):
                 observer.hosts.domain(lost, GUEST).create()
         lab.command("undo", "kill")
         assert observer.wait_until_in_one_place(autostart=True)[0] == host

@@ -66,7 +66,7 @@ def stalled(lab, move, phase, part, end):
         pid, host = move.qemu(end)
         hosts = [host] if end == "source" else ["r02-h01", "r02-h02"]
         hung = [pid] if part == "qemu" else [libvirtd_of(lab, each) for each in hosts]
-        processes.send(hung, signal.SIGSTOP)
+        processes.freeze(hung)
     try:
         yield
     finally:

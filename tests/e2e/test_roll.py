@@ -9,6 +9,7 @@ import time
 
 import pytest
 from domains import NOVA, Fleet
+from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, needs_root, wait_for
 from test_commands import ask
@@ -152,7 +153,7 @@ def test_a_client_that_was_stopped_asks_again_whether_the_rack_is_safe(lab):
         release()
         lab.gangway("drains", "watch")
         libvirtd = libvirtd_of(lab, SOURCE)
-        os.kill(libvirtd, signal.SIGSTOP)  # the reply that allows the command waits for it
+        processes.freeze([libvirtd])  # the reply that allows the command waits for it
         client.send_signal(signal.SIGCONT)
         wait_for(lambda: latest(lab)["racks"][0]["step"] == "DRAINED")
         client.send_signal(signal.SIGSTOP)

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from domains import Fleet
+from gangway_lab import processes
 from harness import needs_root, wait_for
 from virt import libvirtd_of
 
@@ -26,7 +27,7 @@ def test_a_domain_that_stands_still_is_not_listed_as_running(lab):
     assert counted == {"running": 1, "suspended": 1}
 
     libvirtd = libvirtd_of(lab, HOST)
-    os.kill(libvirtd, signal.SIGSTOP)
+    processes.freeze([libvirtd])
     try:
         wait_for(lambda: states() == {"web": "unknown", "idle": "unknown"})
         assert f"libvirt on {HOST} does not answer" in lab.gangway("vm", "list").stdout

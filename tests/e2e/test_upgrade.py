@@ -2,13 +2,12 @@
 
 import base64
 import json
-import os
-import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from domains import Fleet
+from gangway_lab import processes
 from harness import etcdctl, needs_root, wait_for
 from upgrades import CONTROLS, HOME, HOSTS, LOST, OFF, OTHERS, STARTED
 from upgrades import check_upgraded, events_of, is_guarded, processes_of
@@ -60,7 +59,7 @@ def load(lab, stored):
         subprocess.run(["sync", "-f", lab.layout.host(host).libvirt], check=True)
         fleet.cut_power(host, confirm=False)
     for host in CONTROLS:  # its member of the store runs on
-        os.kill(lab.hosts()[host]["pid"], signal.SIGSTOP)
+        processes.freeze([lab.hosts()[host]["pid"]])
     for key, value in stored["store"].items():
         etcdctl(lab, "put", key, *([] if value else [""]), value=value)
     for host in CONTROLS:

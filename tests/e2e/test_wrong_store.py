@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from gangway_lab import processes
 from harness import etcdctl, execute, scenario, vms, wait_for
 from https import Api
 from peer import message_types
@@ -189,7 +190,7 @@ def test_a_backup_restarts_no_guest_on_a_host_with_an_old_mark_before_others_cou
 
     late = [lab.hosts()[host]["pid"] for host in DESTINATIONS]
     for pid in late:
-        os.kill(pid, signal.SIGSTOP)
+        processes.freeze([pid])
     try:
         exchange_store(lab, "real", "backup", ["r01-h01"], as_if_it_had_been_off_since_the_backup)
         while True:

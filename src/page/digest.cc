@@ -32,8 +32,8 @@ Manager make_sha_manager() {
   return manager;
 }
 
-using Words = uint32_t __attribute__((vector_size(32)));
-using Products = uint64_t __attribute__((vector_size(32)));
+using Words = uint32_t __attribute__((vector_size(64)));
+using Products = uint64_t __attribute__((vector_size(64)));
 constexpr size_t kSums = 4;
 using Sums = std::array<uint64_t, kSums>;
 using SumKey = std::array<Words, kPageSize / sizeof(Words) + kSums - 1>;
@@ -41,7 +41,8 @@ using SumKey = std::array<Words, kPageSize / sizeof(Words) + kSums - 1>;
 // Shortens a page by NH, as UMAC and Adiantum do: it adds the key to the page, word by word, and
 // sums the products of the pairs of words. Two different pages have one sum with a chance of 2^-32.
 // Each further sum shifts the key, and all four agree with a chance of 2^-128.
-[[gnu::target("avx2")]] Sums shorten(const uint8_t* page, const SumKey& key) {
+[[gnu::target_clones("avx512f", "avx2", "default")]] Sums shorten(const uint8_t* page,
+                                                                  const SumKey& key) {
   std::array<Products, kSums> lanes{};
   for (size_t at = 0; at < kPageSize / sizeof(Words); ++at) {
     Words words;
@@ -104,7 +105,7 @@ class Tagger {
   const Key key_{random_id(), random_id()};
   const IMB_MGR* const manager_ = ipsec_functions();
   const bool can_shorten_ = __builtin_cpu_supports("avx2");
-  alignas(32) SumKey sum_key_{};
+  alignas(Words) SumKey sum_key_{};
   Tag mask_;
   gcm_key_data expanded_key_{};
 };

@@ -6,11 +6,17 @@ bool EarlyPages::keep(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
   if (has_passed_on_) return false;
   for (size_t i = 0; i < pages.size(); ++i) table_->set(pages[i], hashes[i]);
-  const Buffer copy = Buffer::copy_of(bytes);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  vault::Arena::Piece copy;
+  if (const auto arena = arena_) {
+    lock.unlock();
+    copy = arena->copy(bytes);
+    lock.lock();
+  }
   for (size_t i = 0; i < pages.size(); ++i) {
     kept_.erase(pages[i]);
-    if (!memory_) kept_[pages[i]] = {copy.slice(i * kPageSize, kPageSize), hashes[i]};
+    if (!memory_)
+      kept_[pages[i]] = {{copy.slab, copy.bytes.subspan(i * kPageSize, kPageSize)}, hashes[i]};
   }
   return !memory_;
 }
@@ -21,6 +27,7 @@ Task<> EarlyPages::pass_on(std::shared_ptr<guest::LocalGuest> to,
   {
     const std::lock_guard lock(mutex_);
     memory_ = std::move(memory);
+    arena_.reset();
   }
   return [](std::shared_ptr<EarlyPages> self, std::shared_ptr<guest::LocalGuest> to) -> Task<> {
     while (co_await populating().run([&] { return self->pass_some_on(*to); })) continue;
@@ -37,7 +44,7 @@ bool EarlyPages::pass_some_on(guest::LocalGuest& to) {
   const std::lock_guard lock(mutex_);
   for (auto each = kept_.begin(); each != kept_.end() && pages.size() < kPagesAtOnce;
        each = kept_.erase(each)) {
-    std::ranges::copy(each->second.content.span(),
+    std::ranges::copy(each->second.content.bytes,
                       page::page_at(bytes.span(), pages.size()).begin());
     pages.push_back(each->first);
     hashes.push_back(each->second.hashes);
@@ -51,6 +58,7 @@ void EarlyPages::close() {
   early_pin_.reset();
   const std::lock_guard lock(mutex_);
   kept_.clear();
+  arena_.reset();
 }
 
 Task<> EarlyPages::visit_hashes(Visitor visit) {
@@ -68,7 +76,7 @@ void EarlyPages::read(std::span<const PageNumber> pages, MutableBytes into) cons
   for (size_t i = 0; i < pages.size(); ++i) {
     const MutableBytes to = page::page_at(into, i);
     if (const auto found = kept_.find(pages[i]); found != kept_.end()) {
-      std::ranges::copy(found->second.content.span(), to.begin());
+      std::ranges::copy(found->second.content.bytes, to.begin());
     } else if (!memory_) {
       std::ranges::fill(to, 0);
     }

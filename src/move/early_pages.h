@@ -6,6 +6,7 @@
 
 #include "dedup/resident_memory.h"
 #include "guest/local_guest.h"
+#include "vault/arena.h"
 
 namespace gangway::move {
 
@@ -33,7 +34,7 @@ class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_
 
  private:
   struct Kept {
-    Buffer content;
+    vault::Arena::Piece content;
     page::Hashes hashes;
   };
 
@@ -47,6 +48,7 @@ class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_
   std::atomic<bool> has_passed_on_ = false;
   mutable std::shared_mutex mutex_;  // for the rest
   absl::btree_map<PageNumber, Kept> kept_;
+  std::shared_ptr<vault::Arena> arena_ = std::make_shared<vault::Arena>();  // until pass_on()
   std::shared_ptr<ResidentMemory> memory_;
 };
 

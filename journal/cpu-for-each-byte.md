@@ -39,7 +39,7 @@ With all other changes since, on a quiet machine of 32 cores, `domains` at 20 Gb
 
 | idea | why not |
 |---|---|
-| ask for grants in batches while the cap is ample | Built ("Ask for grants in batches while the cap is ample", `5161dd67`), and kept as `bench/variants/batched-grants.patch`. Messages about grants fell by 46% for each pull, and the audit passed. But the busy machine showed no gain in CPU, and it was not timed on a quiet one |
+| ask for grants in batches while the cap is ample | Built ("Ask for grants in batches while the cap is ample", `5161dd67`), and [replaced later](long-paths.md). Messages about grants fell by 46% for each pull, and the audit passed. But the busy machine showed no gain in CPU, and it was not timed on a quiet one |
 | take the source's sweep from QEMU's stream | The tags stay, so it saves one copy: about 1.8 s, or 1%, by the profile. Promise 1 would then rest on matching QEMU's names of blocks to addresses |
 | count a pull's read as the sweep | About 2.5 s, but it needs a second quiet stop, which counts as pause |
 | drop the stream without a copy | A header precedes each page, and a zero page is shorter. So nothing can be skipped without guessing from bytes that the guest chose |

@@ -11,6 +11,7 @@ constexpr size_t kMaxChunkBytes = kMiB + 64 * kKiB;
 constexpr size_t kMaxGrantsInFlight = 12;
 constexpr size_t kMaxBytesInGrant = kMiB + 32 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
+constexpr Duration kRelaxedDeliveryCheck = 10ms;
 constexpr Duration kRenewAfter = 500ms;
 constexpr Duration kRenewAgain = 100ms;  // after a failure
 
@@ -54,7 +55,8 @@ Task<> MessageWriter::run() {
       co_await stream_.send(take_chunk(std::min(backlog_, kMaxChunkBytes)));
       if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
     } else if (grants_.count() >= kMaxGrantsInFlight) {
-      co_await grants_changed_.wait();
+      co_await grants_changed_.wait(now() + kDeliveryCheck);
+      if (!closed_) grants_.report(stream_.tcp_info(), *pacer_);
     } else {
       co_await write_granted();
     }
@@ -113,7 +115,7 @@ Task<> MessageWriter::follow_delivery() {
     if (grants_.count() == 0) {
       co_await grants_changed_.wait();
     } else {
-      co_await sleep(kDeliveryCheck);
+      co_await sleep(pacer_->is_relaxed() ? kRelaxedDeliveryCheck : kDeliveryCheck);
       if (!closed_ && grants_.report(stream_.tcp_info(), *pacer_)) grants_changed_.notify();
     }
   }

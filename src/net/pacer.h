@@ -28,6 +28,8 @@ class Pacer {
   virtual void close() = 0;
   // The share of the cap that nobody was using at the last acquire().
   virtual double idle_share() const { return 1; }
+  // Whether it does no harm to hear of deliveries a little late.
+  virtual bool is_relaxed() const { return false; }
 };
 
 // Follows a pacer's grants through one TCP stream, until the peer has acknowledged their bytes.

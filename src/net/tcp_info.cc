@@ -23,6 +23,7 @@ TcpInfo tcp_info_of(int socket) {
           .wire_bytes_received =
               info.tcpi_bytes_received + uint64_t{info.tcpi_segs_in} * kPacketHeaders,
           .segment_size = std::max<size_t>(info.tcpi_snd_mss, 536),
+          .round_trip_us = info.tcpi_rtt,
           .min_round_trip_us = info.tcpi_min_rtt};
 }
 

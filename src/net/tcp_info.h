@@ -13,6 +13,7 @@ struct TcpInfo {
   uint64_t wire_bytes = 0;    // with headers, acknowledgements and retransmissions
   uint64_t wire_bytes_received = 0;
   size_t segment_size = 536;
+  uint32_t round_trip_us = 0;  // lately
   uint32_t min_round_trip_us = 0;
 };
 

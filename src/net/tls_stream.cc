@@ -280,17 +280,15 @@ Task<> TlsStream::drain() {
 TcpInfo TlsStream::tcp_info() { return tcp_info_of(socket_.native_handle()); }
 
 // Twelve unlimited streams into one host lost packets, and a tenth of the small messages beside
-// them took over 200 ms. With this limit those took 11 ms, for 8% less throughput
-// (journal/transfer.md).
+// them took over 200 ms. See journal/transfer.md and journal/long-paths.md.
 void TlsStream::limit_bytes_in_flight() {
-  constexpr double kMinBytes = 512 * kKiB;
   constexpr double kBytesPerSecond = 200e6;  // which a longer path must still allow
-  const double bytes = std::max(kMinBytes, kBytesPerSecond * tcp_info().min_round_trip_us / 1e6);
-  boost::system::error_code already_closed;
-  // The kernel doubles it.
-  std::ignore = socket_.set_option(
-      asio::socket_base::send_buffer_size(static_cast<int>(std::min(bytes, 1e9) / 2)),
-      already_closed);
+  const double bytes =
+      std::max<double>(kLimitedBytesInFlight, kBytesPerSecond * tcp_info().min_round_trip_us / 1e6);
+  const int half = static_cast<int>(std::min(bytes, 1e9) / 2);  // the kernel doubles it
+  // The second passes net.core.wmem_max, which is often 208 KiB, but only for root.
+  for (const int option : {SO_SNDBUF, SO_SNDBUFFORCE})
+    setsockopt(socket_.native_handle(), SOL_SOCKET, option, &half, sizeof half);
 }
 
 void TlsStream::retransmit_early(bool early) {

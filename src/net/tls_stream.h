@@ -20,6 +20,7 @@ class TlsStream {
   enum class Side { kClient, kServer };
   static constexpr size_t kRecordSize = 16384;
   static constexpr size_t kRecordOverhead = 22;
+  static constexpr size_t kLimitedBytesInFlight = 1280 * kKiB;  // a frame of pages fits
 
   TlsStream(asio::ip::tcp::socket socket, SSL_CTX* context, Side side);
   ~TlsStream();

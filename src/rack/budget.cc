@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kWindow = 1s;
 constexpr Duration kResolution = 1ms;
-constexpr Duration kGrantLength = 3ms;  // of the uplink's time
 // A grant's own messages put about 320 bytes on the core, so one below this size may be twice as
 // long. At 25 Mbps they took 3.5% of all bytes otherwise (journal/budget.md).
 constexpr double kSmallGrant = 32 * kKiB;

@@ -18,6 +18,7 @@ namespace gangway::rack {
 // budget spent. A `rack` is as in AskQueue, which decides whose turn it is.
 class Budget {
  public:
+  static constexpr Duration kGrantLength = 3ms;  // of the uplink's time
   using AskId = uint64_t;
   struct Grant {
     AskId id;

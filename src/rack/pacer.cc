@@ -1,8 +1,19 @@
 #include "rack/pacer.h"
 
 #include "ledger/rules/reserve.h"
+#include "rack/budget.h"
 
 namespace gangway::rack {
+namespace {
+
+constexpr double kAmpleIdleShare = 0.05;  // a full uplink shows up to 3%
+constexpr size_t kLeastStocked = kMiB;    // a sender of less gains nothing
+constexpr Duration kMostStocked = 30ms;   // of the uplink's time
+constexpr Duration kReportDelay = 10ms;   // while it keeps a stock
+// Bytes without a grant count against the cap only once they are reported, so only a few may wait.
+constexpr size_t kMaxUnreported = 32 * kKiB;
+
+}  // namespace
 
 std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection,
                                      const std::string& stands_in) {
@@ -20,14 +31,13 @@ Task<net::ConnectionPtr> Pacer::dial(Member& member, std::string rack, std::stri
   if (rack == member.rack()) co_return co_await member.network().dial(name, address);
   const auto pacer = std::make_shared<Pacer>(member, rack);
   pacer->set_urgency(proto::AskGrant::CATCHING_UP);
-  spawn("asking for a grant",
-        [pacer]() -> Task<> { co_await try_await(pacer->ask_ahead(ledger::kHandshakeBytes)); });
+  pacer->ask_ahead(ledger::kHandshakeBytes, /*is_awaited=*/false);
   const Time deadline = now() + net::Connection::kDefaultTimeout;
-  while (pacer->prepaid_ == 0 && is_wanted() && now() < deadline)
-    co_await pacer->prepaid_changed_.wait(now() + kLookAgain);
+  while (pacer->stock_.bytes() == 0 && is_wanted() && now() < deadline)
+    co_await pacer->stock_changed_.wait(now() + kLookAgain);
   net::ConnectionPtr connection;
   std::optional error = Error(Error::kUnknown, "no grant came for connecting to {}", name);
-  if (pacer->prepaid_ > 0)
+  if (pacer->stock_.bytes() > 0)
     error = co_await try_await(member.network().dial(name, address), connection);
   pacer->close();
   if (error) throw Error(*error);
@@ -36,31 +46,67 @@ Task<net::ConnectionPtr> Pacer::dial(Member& member, std::string rack, std::stri
 
 Task<> Pacer::prepay(size_t bytes, Time deadline) {
   if (to_rack_ == member_.network().identity().rack) co_return;
-  spawn("asking for a grant", [self = shared_from_this(), bytes]() -> Task<> {
-    co_await try_await(self->ask_ahead(bytes));
-  });
-  co_await prepaid_changed_.wait(deadline);
+  ask_ahead(bytes, /*is_awaited=*/false);
+  co_await stock_changed_.wait(deadline);
 }
 
-Task<> Pacer::ask_ahead(size_t bytes) {
-  // No longer than the gap between two leaders' grants, since a new leader does not know of it.
-  constexpr Duration kPrepaidFor = 150ms;
-  const size_t granted = co_await ask_leader(bytes);
-  if (prepaid_ > 0) delivered(prepaid_, 0, 0);
-  prepaid_ = granted;
-  prepaid_until_ = now() + kPrepaidFor;
-  prepaid_changed_.notify();
+void Pacer::ask_ahead(size_t bytes, bool is_awaited) {
+  const size_t awaited = is_awaited ? bytes : 0;
+  awaited_ += awaited;
+  spawn("asking for a grant", [this, self = shared_from_this(), bytes, awaited]() -> Task<> {
+    size_t granted = 0;
+    if (!co_await try_await(ask_leader(bytes), granted)) stock_.add(granted, now());
+    awaited_ -= awaited;
+    stock_changed_.notify();
+    co_await sleep(GrantStock::kLifetime);
+    give_back_expired();
+  });
+}
+
+void Pacer::give_back_expired() {
+  const size_t expired = stock_.drop_expired(now());
+  if (expired > 0 && !closed_) delivered(expired, 0, 0);
+}
+
+// A grant counts against the cap for as long as it is held, so a full cap would carry less.
+size_t Pacer::stock_target() const {
+  if (closed_ || idle_share_ < kAmpleIdleShare || urgency_ == proto::AskGrant::PAUSED) return 0;
+  const size_t target = std::min(stock_.target(), bytes_at_cap(kMostStocked));
+  return target >= kLeastStocked ? target : 0;
+}
+
+size_t Pacer::bytes_at_cap(Duration time) const {
+  return member_.view().cap_bits_per_second() / 8.0 * to_seconds(time);
+}
+
+void Pacer::fill_stock() {
+  const size_t target = stock_target();
+  const size_t each = std::min(target / 2, bytes_at_cap(Budget::kGrantLength));
+  for (size_t all = stock_.bytes() + awaited_; all < target; all += each)
+    ask_ahead(each, /*is_awaited=*/true);
 }
 
 Task<size_t> Pacer::acquire(size_t wanted) {
   constexpr size_t kMinUsefulGrant = 4 * kKiB;
-  if (!closed_ && now() < prepaid_until_ && prepaid_ >= std::min(wanted, kMinUsefulGrant)) {
-    const size_t granted = std::min(wanted, prepaid_);
-    prepaid_ -= granted;
-    co_return granted;
-  }
-  if (!closed_ && prepaid_ > 0) delivered(std::exchange(prepaid_, 0), 0, 0);
-  co_return co_await ask_leader(wanted);
+  const Time began = now();
+  const auto has_stock = [&] {
+    give_back_expired();
+    return !closed_ && stock_.bytes() >= std::min(wanted, kMinUsefulGrant);
+  };
+  const bool waits = !has_stock();
+  while (!has_stock() && awaited_ > 0 && stock_target() > 0) co_await stock_changed_.wait();
+  const size_t granted = has_stock() ? stock_.take(wanted) : co_await ask_leader(wanted);
+  // Lanes wait at the same time.
+  if (waits) waited_ += now() - std::max(began, granted_at_);
+  granted_at_ = now();
+  stock_.note_sent(granted, granted_at_);
+  fill_stock();
+  co_return granted;
+}
+
+void Pacer::set_urgency(proto::AskGrant::Urgency urgency) {
+  urgency_ = urgency;
+  stock_changed_.notify();
 }
 
 Task<size_t> Pacer::ask_leader(size_t wanted) {
@@ -85,8 +131,7 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
     } catch (const Error&) {
       continue;  // one of the two racks is between leaders
     }
-    // Lanes wait at the same time.
-    waited_ += now() - std::max(asked, std::exchange(waited_until_, now()));
+    stock_.note_answer(now() - asked);
     follow(leader);
     owed_to_grantor_ += granted;
     if (!closed_) co_return std::min(granted, wanted);
@@ -107,7 +152,9 @@ Task<> Pacer::renew(size_t bytes, Time granted_at, Time deadline) {
 }
 
 void Pacer::follow(net::ConnectionPtr leader) {
-  if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
+  if (leader == grantor_) return;
+  send_report();
+  owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
   grantor_ = std::move(leader);
 }
 
@@ -119,17 +166,29 @@ void Pacer::delivered(size_t bytes, size_t extra, size_t returned) {
   const size_t known = std::min(bytes - unknown, owed_to_grantor_);
   owed_to_nobody_ -= unknown;
   owed_to_grantor_ -= known;
-  proto::ReleaseGrant report;
-  report.set_to_rack(to_rack_);
-  report.set_delivered(known);
-  report.set_extra(extra + unknown);
-  report.set_returned(returned);
-  grantor_->tell(report);
+  const bool is_first = !report_;
+  if (is_first) report_.emplace().set_to_rack(to_rack_);
+  report_->set_delivered(report_->delivered() + known);
+  report_->set_extra(report_->extra() + extra + unknown);
+  report_->set_returned(report_->returned() + returned);
+  if (!is_relaxed() || report_->extra() + report_->returned() > kMaxUnreported)
+    return send_report();
+  if (!is_first) return;
+  spawn("releasing grants", [self = shared_from_this()]() -> Task<> {
+    co_await sleep(kReportDelay);
+    self->send_report();
+  });
+}
+
+void Pacer::send_report() {
+  if (const auto report = std::exchange(report_, std::nullopt)) grantor_->tell(*report);
 }
 
 void Pacer::close() {
   closed_ = true;
   if (owed_to_grantor_ > 0) delivered(owed_to_nobody_ + owed_to_grantor_, 0, 0);
+  send_report();
+  stock_changed_.notify();
 }
 
 }  // namespace gangway::rack

@@ -16,6 +16,7 @@ constexpr double kMinBytesPerSecond = 100e6;
 // Below this, zstd could fill the whole cap with a quarter of this host's cores. Then something
 // else has taken them, and to free so few would gain less than the bytes cost.
 constexpr double kMinCapPerCore = 25e6;
+constexpr Duration kLongQueue = 20ms;  // half of what a SendWindow keeps before a full path
 constexpr Duration kPeriod = 100ms;
 
 }  // namespace
@@ -27,7 +28,8 @@ page::Effort CodecPolicy::choose() const {
 
 void CodecPolicy::on_reply(const Reply& reply) {
   const bool has_waited = reply.took - reply.worked > kWakingTime + reply.worked / 4;
-  const double step = sends_much(reply) && reply.cap_per_core > kMinCapPerCore && has_waited
+  const double step = sends_much(reply) && reply.cap_per_core > kMinCapPerCore && has_waited &&
+                              reply.queue_delay < kLongQueue
                           ? std::min(reply.idle_share / kWantedIdleShare - 1, kMaxStep)
                           : -1;
   shortage_ = std::clamp(shortage_ + step * reply.pages, 0.0, 2.5 * kPagesPerCodec);

@@ -9,19 +9,21 @@ namespace gangway::transfer {
 // machine without I/O.
 //
 // Compression trades cores for room on the uplink. So it goes to a cheaper codec while the cap is
-// partly idle and its jobs wait for cores, and goes back as soon as either ends. Neither sign is
-// enough alone: the cap is also idle while moves wait for libvirt, and a busy host may still fill
-// it. Between two codecs it alternates, which keeps the uplink just full.
+// partly idle, its jobs wait for cores and its bytes do not wait, and goes back as soon as one of
+// those ends. No sign is enough alone: the cap is also idle while moves wait for libvirt or for a
+// thin link, and a busy host may still fill it. Between two codecs it alternates, which keeps the
+// uplink just full.
 class CodecPolicy {
  public:
   page::Effort choose() const;
 
   struct Reply {
     size_t pages;
-    double idle_share;    // of the cap, lately
-    double cap_per_core;  // in bytes a second, for each core of this host
-    Duration worked;      // the CPU time of the job that made it
-    Duration took;        // from when that job was queued until it was done
+    double idle_share;     // of the cap, lately
+    double cap_per_core;   // in bytes a second, for each core of this host
+    Duration worked;       // the CPU time of the job that made it
+    Duration took;         // from when that job was queued until it was done
+    Duration queue_delay;  // of earlier replies, for a grant or for the network
     Time now;
   };
   void on_reply(const Reply& reply);

@@ -15,6 +15,7 @@ class Codec : public testing::Test {
     double cap;  // these two in GB/s
     double other = 100;
     double all_cores = 8;  // of the host, whose guests take the rest
+    double link = 100;
   };
 
   // Sends two thousand pulls, and counts the last thousand by their codec.
@@ -27,13 +28,15 @@ class Codec : public testing::Test {
       seconds_ += (seconds_and_bytes.at(codec).first - seconds_) / 32;
       bytes_ += (seconds_and_bytes.at(codec).second - bytes_) / 32;
       const double by_cores = limits.cores / seconds_;
-      const double rate = std::min({by_cores, limits.cap / bytes_, limits.other});
+      const double rate =
+          std::min({by_cores, limits.cap / bytes_, limits.other, limits.link / bytes_});
       now_ += from_seconds(256 * kPageSize / (rate * 1e9));
       policy_.on_reply({.pages = 256,
                         .idle_share = 1 - rate * bytes_ / limits.cap,
                         .cap_per_core = limits.cap * 1e9 / limits.all_cores,
                         .worked = 2ms,
-                        .took = rate == by_cores ? 6ms : 2ms,
+                        .took = rate == by_cores || limits.link < limits.cap ? 6ms : 2ms,
+                        .queue_delay = rate == limits.link / bytes_ ? 40ms : 0ms,
                         .now = now_});
       if (pull >= 1000) ++counts[codec];
     }
@@ -60,6 +63,10 @@ TEST_F(Codec, MixesTwoCodecsIfOneFillsTheCapAndTheOtherTheCores) {
 
 TEST_F(Codec, AnIdleCapAloneCostsNoBytes) {
   EXPECT_EQ(send({.cores = 8, .cap = 5, .other = 0.5})[kCore], 1000);
+}
+
+TEST_F(Codec, AThinLinkKeepsToZstdEvenIfJobsWakeLate) {
+  EXPECT_EQ(send({.cores = 8, .cap = 10, .link = 0.5})[kCore], 1000);
 }
 
 TEST_F(Codec, ALargeHostKeepsToZstdUnderALowCap) {

@@ -96,6 +96,7 @@ struct Problem {
     std::map<int, int64_t> takes;  // of its host's stocks
     int staged_rack = kNowhere;    // its pages are staged there
     int staged_host = kNowhere;    // likewise, unless that host takes no guests now
+    bool is_mirrored = true;       // a domain's pages are not
   };
 
   std::vector<Rack> racks;  // sources and destinations

@@ -34,17 +34,21 @@ class Workloads {
 
   // How much the sum of the squares of the hosts' times would grow, if the host stored so many more
   // bytes for this guest. That is least for an idle host with idle mirrors.
-  double cost(int host, const Content& guest, double bytes) {
-    double sum = growth(host, guest.host_work(bytes));
-    for (const int mirror : problem_.hosts[host].mirrors) sum += growth(mirror, bytes);
+  double cost(int host, const Problem::Mover& guest, double bytes) {
+    double sum = growth(host, guest.content->host_work(bytes));
+    for (const int mirror : mirrors_of(host, guest)) sum += growth(mirror, bytes);
     return sum;
   }
-  void add(int host, const Content& guest, double bytes) {
-    work_[host] += guest.host_work(bytes);
-    for (const int mirror : problem_.hosts[host].mirrors) work_[mirror] += bytes;
+  void add(int host, const Problem::Mover& guest, double bytes) {
+    work_[host] += guest.content->host_work(bytes);
+    for (const int mirror : mirrors_of(host, guest)) work_[mirror] += bytes;
   }
 
  private:
+  std::span<const int> mirrors_of(int host, const Problem::Mover& guest) const {
+    if (!guest.is_mirrored) return {};
+    return problem_.hosts[host].mirrors;
+  }
   double growth(int host, double more) {
     return more * (2 * work_[host] + more) / problem_.hosts[host].bytes_per_second;
   }
@@ -80,14 +84,14 @@ bool spread_over(const Problem& problem, Room& room, int rack, const std::vector
       if (!room.fits(mover, hosts[i])) continue;
       const uint64_t free = room.free_memory(hosts[i]);
       const std::tuple rank(free - guest.memory >= level,
-                            -workloads.cost(hosts[i], content, bytes[i]), free);
+                            -workloads.cost(hosts[i], guest, bytes[i]), free);
       if (best != kNowhere && rank <= best_rank) continue;
       best = i;
       best_rank = rank;
     }
     if (best == kNowhere) return false;
     room.take(mover, hosts[best]);
-    workloads.add(hosts[best], content, bytes[best]);
+    workloads.add(hosts[best], guest, bytes[best]);
     assignment[mover] = hosts[best];
     for (const Sample sample : content.samples) {
       if (auto& at = holders[sample]; std::ranges::count(at, best) == 0) at.push_back(best);

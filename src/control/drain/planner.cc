@@ -252,6 +252,7 @@ class Planner {
     const Fit& fit = fit_of(definition);
     unable_.push_back(&fit.unable);
     mover.avoid.insert(mover.avoid.end(), fit.avoid.begin(), fit.avoid.end());
+    mover.is_mirrored = !definition.has_libvirt();
     mover.vcpus = definition.vcpus();
     mover.needs_own_rack = cluster_.wants_separate_racks(definition.group());
     const Names& closed = closed_racks_.emplace_back(cluster_.racks_closed_to(definition));

@@ -252,6 +252,18 @@ TEST_F(PlacementTest, GuestsThatSendMuchShareNeitherAHostNorAMirror) {
   EXPECT_EQ(hosts.size(), 6);
 }
 
+TEST_F(PlacementTest, DomainsFillTheHostsCachesEvenly) {
+  const int source = add_rack();
+  add_movers(source, 4, kWeb);
+  add_movers(source, 4, {250, {}, 1.0});
+  for (auto& mover : problem_.movers) mover.is_mirrored = false;
+  add_rack(2, 4 * kGuest);
+  for (int host = 0; host < 2; ++host) problem_.hosts[host].mirrors = {1 - host};
+  int heavy_on_first = 0;
+  for (const auto& move : solve().moves) heavy_on_first += move.mover >= 4 && move.host == 0;
+  EXPECT_EQ(heavy_on_first, 2);
+}
+
 TEST_F(PlacementTest, ASecondRackIsUsedIfTheHostsOfOneCannotKeepUp) {
   add_movers(add_rack(), 40, kWeb);
   for (int i = 0; i < 2; ++i) add_rack(2, 16 * kGiB);

@@ -13,10 +13,11 @@
 
 // jemalloc's settings. Buffers of up to a megabyte are made on one thread and freed on another,
 // thousands a second. What a drain used goes back to the guests within ten seconds. Each message
-// borrows a buffer of TLS for a moment, which a thread's cache must be able to hold.
+// borrows a buffer of TLS for a moment, which a thread's cache must be able to hold. By default
+// any 8 MiB of freed buffers that touch would go back at once, only to be faulted in again.
 extern "C" const char* const malloc_conf =
     "narenas:2,background_thread:true,max_background_threads:1,tcache_max:163840,"
-    "tcache_nslots_large:4";
+    "tcache_nslots_large:4,oversize_threshold:0";
 
 namespace gangway::daemon {
 namespace {

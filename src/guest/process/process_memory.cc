@@ -135,8 +135,13 @@ void ProcessMemory::read(std::span<const PageNumber> pages, MutableBytes into) c
 }
 
 bool ProcessMemory::has_merged_pages() const {
+  constexpr Duration kLookEvery = 2ms;  // a look costs a tenth of a sweep's read
+  const Time instant = now();
+  if (!merged_pages_ || instant < unmerged_at_.load() + kLookEvery) return false;
   char digit = '0';
-  return merged_pages_ && ::pread(merged_pages_.descriptor(), &digit, 1, 0) == 1 && digit != '0';
+  if (::pread(merged_pages_.descriptor(), &digit, 1, 0) == 1 && digit != '0') return true;
+  unmerged_at_ = instant;
+  return false;
 }
 
 void ProcessMemory::write(std::span<const PageNumber> pages, Bytes from) {

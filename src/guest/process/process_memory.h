@@ -59,7 +59,8 @@ class ProcessMemory final : public Memory {
   size_t pages_ = 0;
   const Pagemap pagemap_;
   const File mem_;
-  const File merged_pages_;                              // none on a kernel without KSM
+  const File merged_pages_;  // none on a kernel without KSM
+  mutable std::atomic<Time> unmerged_at_;
   mutable std::vector<std::atomic<bool>> is_anonymous_;  // and private; for each block
   std::atomic<bool> is_hugetlb_ = false;
 

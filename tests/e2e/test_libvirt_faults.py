@@ -309,9 +309,7 @@ def test_a_domain_can_be_started_without_a_lost_host_which_is_fenced_if_it_retur
         lab.command("undo", "power-loss")
         observer.hosts.wait_for_libvirtd(lost)
         if observer.hosts.copy(lost, GUEST):
-            # So early, the host may have only the placeholder, which cannot be started at all.
-            refusal = f"{FENCED}|gangway-placeholder" if phase == "preparing" else FENCED
-            with pytest.raises(libvirt.libvirtError, match=refusal):
+            with pytest.raises(libvirt.libvirtError, match=FENCED):
                 observer.hosts.domain(lost, GUEST).create()
         lab.command("undo", "kill")
         assert observer.wait_until_in_one_place(autostart=True)[0] == host

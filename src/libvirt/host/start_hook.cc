@@ -20,7 +20,8 @@ constexpr char kScript[] = R"(#!/bin/sh
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$2 $3" = "prepare begin" ] || exit 0
 while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do :; done
-[ -f "{0}/$uuid" ] || exit 0
+IFS='<>' read -r indent tag title rest
+[ -f "{0}/$uuid" ] || [ "$tag $title" = "title {4}" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1
 )";
@@ -33,8 +34,8 @@ void reload_libvirtd() {
 
 bool write_start_hook() {
   namespace fs = std::filesystem;
-  const std::string script =
-      fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot);
+  const std::string script = fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions,
+                                         kDefinitionsInThisBoot, kPlaceholderTitle);
   if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return false;
   spdlog::info("writing libvirt's hook {}", kHook);
   const Path directory = Path(kHook).parent_path(), of_daemon = Path(kDaemonHook).parent_path();

@@ -33,7 +33,7 @@ std::string placeholder_for(pugi::xml_node domain) {
   pugi::xml_node root = made.append_child("domain");
   root.append_copy(domain.attribute("type"));
   for (const char* part : {"name", "uuid"}) root.append_copy(domain.child(part));
-  root.append_child("title").text() = "Gangway's placeholder for a domain that is arriving";
+  root.append_child("title").text() = kPlaceholderTitle;
   root.append_child("memory").text() = 1024;
   pugi::xml_node os = root.append_child("os");
   os.append_copy(domain.child("os").child("type"));

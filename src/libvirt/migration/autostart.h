@@ -10,6 +10,8 @@ namespace gangway::libvirt {
 // libvirt's autostart is a link to the definition. A parked link goes through this one, which a
 // reboot removes. Only the hook that fences the domain makes it again.
 inline constexpr char kDefinitionsInThisBoot[] = "/run/libvirt/gangway.definitions";
+// By this the start hook knows a placeholder, which is defined before the move file is written.
+inline constexpr char kPlaceholderTitle[] = "Placeholder for a domain that Gangway is bringing";
 
 bool is_autostart_parked(const std::string& name);
 // Each is synced, and leaves an autostart off that is off, or is being switched off.

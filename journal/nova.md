@@ -48,4 +48,13 @@ Asking ahead overlaps all but the first preparation and the last completion with
 The 16 instances that a rack asks ahead are reasoned from the target: 8.5 moves a second from two racks of 32 hosts, for 7 s, are 30 a rack, and two for each host give 64. No other number was tried.
 The prototype measured 5.3 CPU seconds of OpenStack's services for each move, so that rate would take 45 of their cores. It has not been run.
 
+## Tried by hand on that cloud, once each
+
+| case | result |
+|---|---|
+| a device is plugged in mid-move (libvirt 9.0) | that attempt aborts, and the next one moves the guest |
+| the drain is cancelled while Nova prepares (libvirt 11.3, like the next two) | Nova rolls all three back within 10 s, and a new drain waits for that |
+| the coordinator is killed while Nova prepares | its successor uses the prepared migrations. Nova failed to plug one port, and that guest's second migration worked |
+| `gangway stage`, then the drain | 1.2 MB cross, and the drain takes 12.1 s, nearly all of it Nova's |
+
 Without a `[nova]` there is no socket, task or call, and a step of the coordinator tests a pointer.

@@ -39,6 +39,10 @@ class NovaClaims {
   // ---- For a move
 
   struct Use {
+    Use() = default;
+    Use(const Use&) = delete;
+    Use& operator=(const Use&) = delete;
+
     std::string source_xml, destination_xml;
     std::function<void()> note_arrival;
     // The move replaces this with its own. Until then, a reason is only kept.

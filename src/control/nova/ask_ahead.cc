@@ -30,7 +30,9 @@ proto::MoveRecord as_abort(const LeavingGuest& entry, const std::string& destina
 
 void note_refusal(DrainState& state, LeavingGuest& entry, const std::string& destination,
                   const Refusal& refusal) {
-  if (entry.stage != Stage::kWaiting) return;
+  if (entry.stage != Stage::kWaiting || refusal.of == Refusal::kNothing) return;
+  spdlog::warn("Nova has not migrated it: {}: guest={} drain={}", refusal.reason, entry.name,
+               state.id());
   const std::string has_pages = entry.retry.last_destination;
   if (refusal.of == Refusal::kTheMoment) {
     entry.retry.last_failure = refusal.reason;

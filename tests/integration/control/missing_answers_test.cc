@@ -272,6 +272,21 @@ TEST_F(MissingAnswersTest, ADrainWaitsForAnOpenMoveThatAnUnreadableRecordHides) 
   });
 }
 
+TEST_F(MissingAnswersTest, ResendsAreCountedThoughADestinationsRecordIsUnreadable) {
+  test([&]() -> Task<> {
+    racks_->set_slow("r1-h03");  // so the drain stays open
+    const api::Drain started = co_await start(request("r1", "r2"));
+    co_await eventually([&] { return ledger().moves.all().size() >= 8 && guests_in("r2") == 8; });
+    co_await damage(ledger().hosts.key(guest("r1-h01-g01").owner()));
+    api::UpdateDrain cancel;
+    cancel.set_action(api::UpdateDrain::CANCEL);
+    cancel.set_id(started.id());
+    co_await drain_api().update_drain(cancel, "ada");
+    EXPECT_THAT((co_await finish(started)).uncounted_racks(), ElementsAre("r2"));
+    EXPECT_EQ(racks_->sources_in_tally(), 2);
+  });
+}
+
 TEST_F(MissingAnswersTest, ADryRunNamesASilentHostWithoutGuestsUntilItIsKnownToBeOff) {
   test([&]() -> Task<> {
     co_await racks_->add_libvirt("r3-h01");

@@ -183,6 +183,10 @@ def fail_over(cluster, racks, cap, hosts):
         f"failover: all domains known to a new coordinator after {time.monotonic() - killed:.2f} s"
     )
     cluster.gangway("drains", "watch", name)
+    moves = cluster.gangway("drains", "report", name)["moves"]
+    opened = sorted(int(move["opened_unix_ms"]) / 1000 for move in moves)
+    gap = max(later - earlier for earlier, later in zip(opened, opened[1:]))
+    print(f"failover: no move was opened for {gap:.2f} s")
     print(f"drain {len(racks)} racks with that failover: {time.monotonic() - start:.2f} s")
 
 

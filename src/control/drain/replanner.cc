@@ -1,5 +1,7 @@
 #include "control/drain/replanner.h"
 
+#include <ranges>
+
 namespace gangway::control {
 namespace {
 
@@ -19,10 +21,27 @@ void Replanner::step(DrainState::Followed followed) {
   const uint64_t news = state_.survey.hosts().news();
   if (std::exchange(news_of_hosts_, news) != news || followed.needs_plan) state_.invalidate_plan();
   if (followed.needs_survey) next_survey_ = now();
-  if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.is_polled()) {
+  if (state_.record.state() == proto::DrainRecord::RUNNING && knows_enough()) {
     consider_surveying();
     consider_planning();
   }
+}
+
+// A new coordinator needs many seconds to hear of a large fleet's domains. Meanwhile a drain goes
+// on into the racks that it has entered.
+bool Replanner::knows_enough() {
+  Shortlist& shortlist = state_.survey.racks();
+  if (cluster_.is_polled()) {
+    if (std::exchange(shortlist.only, std::nullopt)) state_.invalidate_plan();
+    return true;
+  }
+  if (shortlist.only) return true;
+  const auto used = std::views::keys(state_.uplinks_at_start);
+  if (state_.entered.empty() || !cluster_.inventory.load_first({used.begin(), used.end()}))
+    return false;
+  // The domains of the last lists reach the drain only in the next step.
+  if (std::exchange(has_own_lists_, true)) shortlist.only = state_.entered;
+  return shortlist.only.has_value();
 }
 
 void Replanner::note_freed_room() {
@@ -167,7 +186,7 @@ void Replanner::adopt(const Plan& plan) {
       entry.work = work;
       entry.note_pause_unfit(pause_unfit ? move.refused() : "");
       entry.no_place = pause_unfit ? "" : move.refused();
-      entry.may_fit_later = may_fit_later;
+      entry.may_fit_later = may_fit_later || state_.survey.racks().only;
       if (entry.destination.empty()) {
         last_.left_out += !pause_unfit;
         if (entry.is_domain) refresh(entry.source);

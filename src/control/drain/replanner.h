@@ -20,6 +20,7 @@ class Replanner {
   const std::vector<uint64_t>& destination_caps() const { return last_.destination_caps; }
 
  private:
+  bool knows_enough();
   void consider_surveying();
   Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
   bool is_worth_correcting() const;
@@ -34,6 +35,7 @@ class Replanner {
   const std::function<OtherDrains()> others_;
 
   std::optional<Time> surveying_since_;
+  bool has_own_lists_ = false;
   Time next_survey_;
   std::map<std::string, Time> next_refresh_;  // by source
   uint64_t news_of_hosts_ = 0;                // that the last step knew of

@@ -14,6 +14,7 @@ constexpr size_t kGrowth = 3;
 }  // namespace
 
 bool Shortlist::has(const proto::DrainRecord& drain, const std::string& rack) {
+  if (only) return only->contains(rack);
   if (!std::exchange(has_chosen_, true)) choose(drain);
   return !left_out_.contains(rack) && (drain.to().empty() || gangway::has(drain.to(), rack));
 }

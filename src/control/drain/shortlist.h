@@ -17,6 +17,8 @@ class Shortlist {
   // For a drain that is short of places. Returns false if no rack was left out.
   bool widen();
 
+  std::optional<Names> only;  // while it is set, it has these racks, and chooses no others
+
  private:
   void choose(const proto::DrainRecord& drain);
   void take_next();

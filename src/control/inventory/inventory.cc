@@ -98,19 +98,19 @@ void Inventory::step(const Changes& changes) {
   for (const std::string& host : racks_.take_new_inventories()) due_[host] = now();
   index_.step(changes.guests);
   int fetches = 0;
+  for (const std::string& name : std::exchange(wanted_first_, {})) {
+    if (fetches < kFetchesInStep && racks_.live(name) && !knows(name) &&
+        now() >= hosts_[name].not_before) {
+      fetches += start_fetch(name);
+    }
+  }
   std::erase_if(due_, [&](const auto& entry) {
     const std::string& name = entry.first;
     if (fetches == kFetchesInStep) return false;
     if (!racks_.live(name) || !records_.has_libvirt(name)) return true;
     if (now() < std::max(entry.second, hosts_[name].not_before)) return false;
     if (!is_outdated(name)) return true;
-    const std::string& rack = records_.rack_of(name);
-    if (fetching_[rack] == kFetchesInRack) return false;
-    ++fetching_[rack];
-    ++fetches;
-    hosts_[name].not_before = Time::max();
-    term_.start("fetching the inventory of " + name,
-                [this, name, rack] { return fetch_in_turn(name, rack); });
+    fetches += start_fetch(name);
     return false;
   });
   if (fetches == kFetchesInStep) load_deadline_ = std::max(load_deadline_, now() + kLookTimeout);
@@ -122,6 +122,29 @@ void Inventory::step(const Changes& changes) {
       is_loaded_ || now() >= std::min(load_deadline_, began_ + kLongestLoad) ||
       (std::ranges::none_of(due_, is_unasked) &&
        (racks_.all_polled() || std::ranges::none_of(records_.ledger.hosts.all(), is_unheard)));
+}
+
+bool Inventory::start_fetch(const std::string& name) {
+  const std::string& rack = records_.rack_of(name);
+  if (fetching_[rack] == kFetchesInRack) return false;
+  ++fetching_[rack];
+  hosts_[name].not_before = Time::max();
+  term_.start("fetching the inventory of " + name,
+              [this, name, rack] { return fetch_in_turn(name, rack); });
+  return true;
+}
+
+bool Inventory::load_first(const Names& racks) {
+  bool is_done = true;
+  for (const std::string& rack : racks) {
+    for (const std::string& host : records_.hosts_in(rack)) {
+      if (racks_.unreachable(host) || (racks_.live(host) && (knows(host) || !error(host).empty())))
+        continue;
+      wanted_first_.insert(host);
+      is_done = false;
+    }
+  }
+  return is_done;
 }
 
 void Inventory::follow_host(const std::string& name) {

@@ -28,6 +28,8 @@ class Inventory {
   // Whether the hosts that answer promptly have been asked in this term. It stays true.
   bool is_loaded() const { return is_loaded_; }
   Task<> await_loaded();
+  // Has the hosts of these racks asked before the others. Returns whether they all have been.
+  bool load_first(const Names& racks);
   // Whether the host has given a list in this term and boot, or needs none.
   bool knows(const std::string& host) const;
   // The hosts that may run a domain which is not listed, or whose domains may have changed unseen.
@@ -68,6 +70,7 @@ class Inventory {
   bool is_outdated(const std::string& host) const;
   void set_listing(const std::string& name, Listing listing);
   void follow_host(const std::string& name);
+  bool start_fetch(const std::string& name);  // false if its rack has enough under way
   Task<> fetch_in_turn(std::string name, std::string rack);
   Task<size_t> fetch(std::string name, Duration timeout);  // returns the answer's bytes
   void absorb(const proto::LibvirtAnswer& answer, Time asked);
@@ -82,6 +85,7 @@ class Inventory {
   std::map<std::string, int> fetching_;                // by rack
   absl::node_hash_map<std::string, Names> listed_by_;  // by UUID
   Names with_fences_;
+  Names wanted_first_;  // since the last step
   const Time began_ = now();
   Time load_deadline_ = began_ + kLoadTimeout;  // later if the fleet is too large for that
   bool is_loaded_ = false;

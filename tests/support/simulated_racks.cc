@@ -376,6 +376,8 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   while (hold_stats) co_await sleep(kSlice);
   proto::ReportMoveStats stats;
   stats.set_id(order.id());
+  if (domain.has_definition() && abort_cause == proto::MoveRecord::PAUSE)
+    stats.mutable_stats()->set_pause_us(order.max_pause_us());
   stats.mutable_stats()->set_rounds(1);
   stats.mutable_stats()->mutable_pages()->set_zero(1);
   co_await awake(order.source()).ledger->send_stats(stats);

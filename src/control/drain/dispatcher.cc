@@ -321,6 +321,7 @@ proto::MoveOrder Dispatcher::make_order(const LeavingGuest& entry, const std::st
     order.set_uuid(guest->definition().libvirt().uuid());
     order.set_domain_digest(guest->definition().libvirt().digest());
   }
+  order.set_stops_in_vain(entry.retry.stops_in_vain());
   if (entry.is_domain) *order.mutable_intake() = intakes_.of(state_, host);
   ledger::sign_order(state_.record, order);
   return order;

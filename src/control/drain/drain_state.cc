@@ -45,6 +45,7 @@ DrainState::Followed DrainState::follow(const Changes& changes) {
     note_move(*move);
     if (move->gang() == id()) judge_hosts_by(*move);
   }
+  count_stops();
   for (const auto& host : changes.hosts) failing.excuse(host);
   losses.step(changes);
   knew_guests_ = cluster.is_polled();
@@ -122,6 +123,10 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   last_decision = now();
   const std::string& rack = cluster.records.rack_of(move.destination());
   LeavingGuest& entry = note_guest_of(move);
+  if (move.has_domain() && move.outcome() != proto::MoveRecord::COMMITTED) {
+    entry.retry.note_stops(move);
+    without_stats_.insert(move.guest());
+  }
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey.note_arrival(move.guest(), rack);
   } else if (move.outcome() == proto::MoveRecord::REDIRECTED) {
@@ -136,6 +141,20 @@ void DrainState::note_move(const proto::MoveRecord& move) {
     }
     followed_.needs_plan = true;
   }
+}
+
+// A source reports a move's stats after its end, but before it settles it, and so before a retry.
+void DrainState::count_stops() {
+  std::erase_if(without_stats_, [&](const std::string& name) {
+    RetryPolicy& retry = guests.at(name).retry;
+    const bool had_given_up = retry.given_up();
+    for (const uint64_t id : std::set(retry.moves_without_stats())) {
+      if (const auto* move = cluster.ledger.moves.find(ledger::move_name(id)))
+        retry.note_stops(*move);
+    }
+    followed_.needs_plan |= retry.given_up() != had_given_up;
+    return retry.moves_without_stats().empty();
+  });
 }
 
 void DrainState::judge_hosts_by(const proto::MoveRecord& move) {

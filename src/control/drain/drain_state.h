@@ -84,10 +84,12 @@ class DrainState {
   void note_guest(const std::string& name);
   LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
+  void count_stops();
   void judge_hosts_by(const proto::MoveRecord& move);
   bool is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const;
 
   std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};
+  Names without_stats_;  // the guests of RetryPolicy::moves_without_stats()
   Followed followed_;
   bool knew_guests_ = false;  // by the last step, the hosts had listed their domains
 };

@@ -51,9 +51,25 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   return avoid;
 }
 
+void RetryPolicy::note_stops(const proto::MoveRecord& move) {
+  const bool ended_in_one = move.abort_cause() == proto::MoveRecord::PAUSE &&
+                            (!move.has_stats() || move.stats().pause_us() > 0);
+  stops_[move.id()] = ended_in_one + move.stats().cancelled_pause_us_size();
+  moves_without_stats_.erase(move.id());
+  if (!move.has_stats()) moves_without_stats_.insert(move.id());
+}
+
+uint32_t RetryPolicy::stops_in_vain() const {
+  uint32_t sum = 0;
+  for (const auto& [move, stops] : stops_) sum += stops;
+  return sum;
+}
+
 void RetryPolicy::reset_overruns() {
   if (attempts >= kMaxAttempts) return;
   overruns = solo_retries_ = solo_failures_ = 0;
+  stops_.clear();
+  moves_without_stats_.clear();
   not_before = std::min(not_before, now() + kMaxBackoff);
 }
 
@@ -70,11 +86,18 @@ bool RetryPolicy::needs_solo_retry() const {
 }
 
 bool RetryPolicy::given_up() const {
-  return is_unmovable_ || solo_failures_ >= kSoloRetryDelays.size();
+  return is_unmovable_ || solo_failures_ >= kSoloRetryDelays.size() ||
+         stops_in_vain() >= kMaxStopsInVain;
 }
 
 std::string RetryPolicy::why_given_up() const {
   if (is_unmovable_) return last_failure.empty() ? "its host gave no reason" : last_failure;
+  if (stops_in_vain() >= kMaxStopsInVain) {
+    return fmt::format(
+        "it was stopped in vain {} times; repeat the command once its hosts are less busy, or with "
+        "a longer --max-pause ({})",
+        stops_in_vain(), last_failure);
+  }
   if (overruns < kMaxOverruns) {
     return fmt::format("{} attempts failed, the last {} alone ({})", attempts, solo_failures_,
                        last_failure);

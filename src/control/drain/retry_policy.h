@@ -12,8 +12,12 @@ namespace gangway::control {
 // was no sign of trouble during them or between them. It gives up at once if the source says that
 // no move could succeed, and after a few attempts if the guest's devices keep writing as they are
 // loaded, or its handovers keep being undone.
+//
+// A domain is stopped in vain three times at most. Its last stop waits for calm hosts.
 class RetryPolicy {
  public:
+  static constexpr uint32_t kMaxStopsInVain = 3;
+
   // Returns whether that destination is to be avoided for a while.
   bool note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed);
   void reset_overruns();
@@ -21,7 +25,13 @@ class RetryPolicy {
   // Each host, as often as it has counted as failed. A plan tries the others first, however long
   // ago that was.
   const std::vector<std::string>& failed_hosts() const { return failed_hosts_; }
-  bool needs_quiet_hosts() const { return overruns >= 2; }  // that have no other move
+  // For each move of a domain that has ended without a commit, and again once it has its stats.
+  void note_stops(const proto::MoveRecord& move);
+  const std::set<uint64_t>& moves_without_stats() const { return moves_without_stats_; }
+  uint32_t stops_in_vain() const;  // since the last fault, or the last rise of the limit
+  bool has_one_stop_left() const { return stops_in_vain() + 1 >= kMaxStopsInVain; }
+  // That have no other move.
+  bool needs_quiet_hosts() const { return overruns >= 2 || has_one_stop_left(); }
   bool needs_solo_retry() const;
   bool given_up() const;  // whatever a plan might say
   std::string why_given_up() const;
@@ -36,6 +46,8 @@ class RetryPolicy {
  private:
   std::map<std::string, Time> avoid_until_;
   std::vector<std::string> failed_hosts_;
+  std::map<uint64_t, uint32_t> stops_;  // by move
+  std::set<uint64_t> moves_without_stats_;
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
   uint32_t device_writes_ = 0;

@@ -45,6 +45,29 @@ TEST(RetryPolicy, GivesUpOnAGuestAfterThreeUndoneHandovers) {
   EXPECT_EQ(retry.why_given_up(), move.reason());
 }
 
+TEST(RetryPolicy, CountsTheStopsThatADomainsMovesReport) {
+  proto::MoveRecord move;
+  move.set_abort_cause(proto::MoveRecord::PAUSE);
+  RetryPolicy retry;
+  retry.note_stops(move);
+  EXPECT_EQ(retry.stops_in_vain(), 1);
+  move.mutable_stats()->set_rounds(1);
+  retry.note_stops(move);
+  EXPECT_EQ(retry.stops_in_vain(), 0) << "it was refused before its pause";
+
+  move.set_id(2);
+  move.mutable_stats()->add_cancelled_pause_us(1);
+  move.mutable_stats()->set_pause_us(1);
+  retry.note_stops(move);
+  EXPECT_TRUE(retry.needs_quiet_hosts() && !retry.given_up());
+  move.set_id(3);
+  move.clear_stats();
+  retry.note_stops(move);
+  EXPECT_TRUE(retry.given_up());
+  retry.reset_overruns();
+  EXPECT_FALSE(retry.given_up());
+}
+
 TEST(RetryPolicy, CountsFaultsThoughEachPlanChoosesAnotherHost) {
   proto::MoveRecord move;
   RetryPolicy retry;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/domains/domains.h"
+#include "agent/free_cores.h"
 #include "agent/gauges.h"
 #include "agent/moves.h"
 #include "agent/staging/stagings.h"
@@ -57,6 +58,7 @@ class Agent {
   Registration registration_;
   vault::Vault vault_;
   ledger::FencedLedgerClient fenced_ledger_;
+  FreeCores free_cores_;
   rack::Member member_;
   rack::HealthMonitor health_{member_, settings_.gauges(member_, vault_)};
   LocalGuests guests_;

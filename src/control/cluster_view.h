@@ -49,7 +49,8 @@ class ClusterView {
   // For all drains together: see Reserves::moves_a_second().
   double moves_a_second = 1;
   Time next_order{};
-  mutable Time next_plan{};  // of any drain or dry run
+  mutable Time next_plan{};    // of any drain or dry run
+  double cost_of_domains = 1;  // as in HostLoad::Move, by the drains of this term
 
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 

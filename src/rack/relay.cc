@@ -16,7 +16,9 @@ Task<proto::SurveyReply> relay_survey(proto::Survey request, Hosts hosts,
   *question.mutable_survey() = request;
   proto::SurveyReply all;
   std::set<uint32_t> held, staged;
-  const auto take = [&](const std::string&, const proto::SurveyReply& part) {
+  const auto take = [&](const std::string& host, const proto::SurveyReply& part) {
+    if (part.free_cores().contains(host))
+      (*all.mutable_free_cores())[host] = part.free_cores().at(host);
     all.mutable_guests()->MergeFrom(part.guests());
     held.insert(part.held().begin(), part.held().end());
     staged.insert(part.staged().begin(), part.staged().end());

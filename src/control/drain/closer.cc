@@ -193,6 +193,7 @@ Task<> Closer::close() {
                           is_routed(record) ? "" : verdict)};
   co_await cluster_.term.write(std::move(transaction),
                                record.has_trial() ? std::nullopt : std::optional(event));
+  if (record.result() == proto::DrainRecord::DRAINED) state_.outlook.learn();
 }
 
 }  // namespace gangway::control

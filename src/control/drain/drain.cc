@@ -19,8 +19,8 @@ void Drain::step(const Changes& changes) {
   ask_nova_ahead(state_);
   rebalancer_.step();
   dispatcher_.step();
-  if (changes.places || changes.drains) state_.forecast.rebase();
-  if (replanner_.has_started()) update_forecast(state_);
+  if (changes.places || changes.drains) state_.outlook.rebase();
+  if (replanner_.has_started()) state_.outlook.step();
   watchdog_.step();
   closer_.step();
 }

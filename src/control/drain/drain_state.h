@@ -5,6 +5,7 @@
 #include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
 #include "control/drain/losses.h"
+#include "control/drain/outlook.h"
 #include "control/drain/routes.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
@@ -76,6 +77,7 @@ class DrainState {
   Survey survey{cluster};
   Losses losses{*this};
   Forecast forecast;
+  Outlook outlook{*this};
   std::map<std::string, SlowHost> slow_hosts;  // all that have been slow in this drain
   std::string awaited_on_hosts;                // while it is closing
   double planned_seconds = 0;  // by the first plan, if this coordinator began the drain

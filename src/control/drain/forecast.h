@@ -3,13 +3,9 @@
 #include <optional>
 
 #include "base/units.h"
-#include "control/drain/host_load.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
-
-class ClusterView;
-class DrainState;
 
 // Forecast says how much longer a drain will take, and remembers what it has said. It is a state
 // machine without I/O. journal/forecasts.md has the measurements.
@@ -24,9 +20,11 @@ class Forecast {
   void observe(double planned_seconds_left, Time now);
   // The drain lasts at least as long as its slowest move, however little that has left to send.
   void set_slowest_move(double seconds_left) { slowest_move_ = seconds_left; }
+  void set_tail(double seconds) { tail_ = seconds; }  // from the last cold page to the end
   // The next change of the planned time says nothing of the pace.
   void rebase() { last_.reset(); }
   double seconds_left() const;  // 0 before the first observation
+  double observed_seconds() const { return observed_ - stalled_; }  // up to the last progress
 
   // Adds the present forecast to the history, unless the last entry is too recent.
   void record(double elapsed_seconds);
@@ -39,6 +37,7 @@ class Forecast {
   std::optional<Time> last_;
   double planned_left_ = 0;
   double slowest_move_ = 0;
+  double tail_ = 0;
   double observed_ = 0;  // seconds, in all
   double stalled_ = 0;   // seconds since the last progress
   // Planned seconds of work that were done, and the seconds that they took. Both fade with age.
@@ -48,18 +47,5 @@ class Forecast {
   std::vector<api::Forecast> history_;
   double history_interval_ = 0.1;  // seconds; it doubles whenever the history is full
 };
-
-struct PlannedPath {
-  const std::string& source;
-  const std::string& destination;
-  const std::string& group;
-  bool is_domain;
-  double core_bytes, work;
-};
-HostLoad::Move load_of(const ClusterView& cluster, const proto::DrainRecord& drain,
-                       const PlannedPath& path);
-
-double planned_seconds_left(const DrainState& state);  // for the busiest uplink, host or group
-void update_forecast(DrainState& state);               // and its list of slow hosts; call it often
 
 }  // namespace gangway::control

@@ -15,7 +15,9 @@ constexpr FixedCost kEmulated{
 
 constexpr double kWorkPerCoreSecond = 120e6;
 constexpr double kUsableShare = 0.72;  // of the cores: admission leaves the rest to pauses
-constexpr double kMovesPerHost = 8;    // as rack::Admission allows
+// However busy the guests are, systemd gives the services half of the cores. They use most of that.
+constexpr double kContendedShare = 0.4;
+constexpr double kMovesPerHost = 8;  // as rack::Admission allows
 
 }  // namespace
 
@@ -26,15 +28,19 @@ void HostLoad::add(const Move& move) {
   const double page_core_seconds = pages_left * move.work / kWorkPerCoreSecond;
 
   double page_seconds = pages_left * move.uplink_seconds;
-  for (const auto& [host, core_seconds] :
-       {std::pair(move.source, fixed.source_core_seconds),
-        std::pair(move.destination, fixed.destination_core_seconds)}) {
+  for (const auto& [host, free_cores, core_seconds] :
+       {std::tuple(move.source, move.free_source_cores, fixed.source_core_seconds),
+        std::tuple(move.destination, move.free_destination_cores,
+                   fixed.destination_core_seconds)}) {
     if (host == nullptr) continue;
     extend(hosts_[host], fixed_left * fixed.seconds / kMovesPerHost);
     if (host->cores() == 0) continue;
-    const double cores = kUsableShare * host->cores();
+    const double all = host->cores();
+    const double cores =
+        std::clamp(free_cores.value_or(all), kContendedShare * all, kUsableShare * all) / move.cost;
     extend(processors_[host->processors()],
            (fixed_left * core_seconds + page_core_seconds) / cores);
+    core_seconds_ = std::max(core_seconds_, processors_[host->processors()]);
     page_seconds = std::max(page_seconds, page_core_seconds / cores);
   }
 

@@ -1,6 +1,6 @@
 #include "control/drain/plan.h"
 
-#include "control/drain/forecast.h"
+#include "control/drain/outlook.h"
 #include "control/drain/planner.h"
 #include "control/nova/limits.h"
 #include "ledger/rules/staging.h"
@@ -42,7 +42,7 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
     const auto& staged = ledger::staged_guest(request.drain.staging(), move.guest());
     if (cluster.records.rack_of(staged.destination()) == move.destination_rack())
       plan.totals.set_staged_bytes(plan.totals.staged_bytes() + survey.staged_bytes(move.guest()));
-    load.add(load_of(cluster, request.drain,
+    load.add(load_of(cluster, survey, request.drain,
                      {.source = move.source(),
                       .destination = move.destination(),
                       .group = guest->definition().group(),

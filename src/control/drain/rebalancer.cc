@@ -123,7 +123,7 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
     const double speed = speed_of(entries[i]->source);
     if (speed > 0) arrivals.guests[i].source_seconds = source_work[entries[i]->source] / speed;
   }
-  arrivals.uplink_seconds = planned_seconds_left(state_);
+  arrivals.uplink_seconds = state_.outlook.planned_seconds();
 
   placement::rebalance(std::move(arrivals), [&](int guest, int host) {
     LeavingGuest& entry = *entries[guest];

@@ -130,7 +130,7 @@ Task<> Replanner::plan() {
   }
   check_hosts(plan, state_.survey.hosts());
   adopt(plan);
-  state_.forecast.rebase();
+  state_.outlook.rebase();
   spdlog::info("planned {} moves in {}: {} to cross in {:.1f} s (drain={})", plan.steps.size(),
                format_duration(now() - start), format_bytes(plan.totals.core_bytes()),
                plan.totals.seconds(), state_.id());

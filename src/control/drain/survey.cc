@@ -95,6 +95,7 @@ Task<> Survey::find_held(const proto::DrainRecord& drain) {
   std::map<std::string, proto::Survey> requests;
   for (const auto& rack : racks) sign_for(cluster_.records, drain, rack, requests[rack] = request);
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
+    note_free_cores(rack, reply);
     held_[rack].insert(reply.held().begin(), reply.held().end());
   };
   co_await cluster_.racks.ask_each<proto::SurveyReply>("looking for samples in the pages", requests,
@@ -191,6 +192,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   }
   std::vector<proto::GuestSurvey> surveyed;
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
+    note_free_cores(rack, reply);
     const Names asked(requests[rack].guests().begin(), requests[rack].guests().end());
     for (const auto& guest : reply.guests()) {
       if (asked.contains(guest.guest())) surveyed.push_back(guest);
@@ -263,6 +265,20 @@ std::shared_ptr<const Content> Survey::content(const proto::GuestDefinition& gue
   return std::make_shared<Content>(Content{.unsampled_bytes = nonzero,
                                            .nonzero_bytes = nonzero,
                                            .compressed_share = kGuessedCompressed});
+}
+
+void Survey::note_free_cores(const std::string& rack, const proto::SurveyReply& reply) {
+  for (const std::string& host : cluster_.records.hosts_in(rack)) {
+    const auto told = reply.free_cores().find(host);
+    if (told == reply.free_cores().end() || !(told->second >= 0)) continue;
+    double& free = free_cores_[cluster_.ledger.hosts.find(host)->processors()];
+    free = std::max<double>(free, told->second);
+  }
+}
+
+std::optional<double> Survey::free_cores(const proto::HostRecord* host) const {
+  const auto found = host ? free_cores_.find(host->processors()) : free_cores_.end();
+  return found == free_cores_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Survey::note_arrival(const std::string& guest, const std::string& rack) {

@@ -48,6 +48,7 @@ class Survey {
   }
   // How much of the guest's memory is staged, and still the same.
   double staged_bytes(const std::string& guest) const { return value_at(staged_bytes_, guest); }
+  std::optional<double> free_cores(const proto::HostRecord* host) const;  // if it has been told
   void note_arrival(const std::string& guest, const std::string& rack);
 
  private:
@@ -60,6 +61,7 @@ class Survey {
   Task<> find_staged(const proto::DrainRecord& drain, const std::vector<std::string>& guests);
   void note_staged(const proto::StagedGuest& guest, size_t asked,
                    const absl::flat_hash_set<Sample>& staged);
+  void note_free_cores(const std::string& rack, const proto::SurveyReply& reply);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t max) const;
 
@@ -70,6 +72,7 @@ class Survey {
   bool awaits_hashing_ = false;  // until the take() that needed it ends
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
   absl::flat_hash_map<std::string, proto::GuestSurvey> pauses_;
+  absl::flat_hash_map<uint64_t, double> free_cores_;  // by HostRecord.processors
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
   absl::flat_hash_map<std::string, double> staged_bytes_;
 };

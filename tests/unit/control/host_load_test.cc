@@ -46,6 +46,15 @@ TEST_F(HostLoadTest, HalfTheCoresTakeTwiceAsLong) {
   EXPECT_NEAR(seconds(few, 20), 2 * seconds(more, 20), 1e-6);
 }
 
+TEST_F(HostLoadTest, BusyGuestsSlowTheMovesButDoNotStopThem) {
+  HostLoad::Move move = domain(8);
+  move.work = 1e9;
+  const double idle = seconds(move, 20);
+  move.free_destination_cores = 0;
+  EXPECT_GT(seconds(move, 20), 1.5 * idle);
+  EXPECT_LT(seconds(move, 20), 3 * idle);
+}
+
 TEST_F(HostLoadTest, HostsThatShareTheirCoresCountThemOnce) {
   HostLoad apart;
   HostLoad together;

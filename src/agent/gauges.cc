@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "agent/cpu_limit.h"
+#include "agent/free_cores.h"
 #include "base/cpu_limiter.h"
 #include "base/pool.h"
 #include "net/tls_stream.h"
@@ -51,7 +52,7 @@ class CoresGauge : public Gauge {
       job_began_ = began;
       spawn("timing a job", [this]() -> Task<> {
         co_await compute().run([] {});
-        job_took_ = now() - *std::exchange(job_began_, std::nullopt);
+        last_job_took_ = job_took_ = now() - *std::exchange(job_began_, std::nullopt);
       });
     }
     co_await sleep(kNap);
@@ -67,6 +68,15 @@ class CoresGauge : public Gauge {
       return (now() - began) / naps - kNap;
     });
   }
+  // The loop is one thread, and the pools have limits of their own.
+  bool was_saturated() override {
+    const Duration span = now() - std::exchange(asked_at_, now());
+    const Duration loop = thread_cpu_time();
+    const Duration job = std::exchange(last_job_took_, 0s);
+    free_cores_.look();
+    return loop - std::exchange(loop_time_, loop) > kBusy * span || job > kNap ||
+           free_cores_.lately().value_or(usable_cores()) < (1 - kBusy) * usable_cores();
+  }
 
   double probe_size() const override { return 0.1; }
   Task<Step> prepare_load(Host) override {
@@ -79,10 +89,14 @@ class CoresGauge : public Gauge {
 
  private:
   static constexpr Duration kNap = 10ms;
+  static constexpr double kBusy = 0.75;  // from this share of the time, work queues
 
   const rack::Member& member_;
   std::optional<Time> job_began_;
-  Duration job_took_{};
+  Duration job_took_{}, last_job_took_{};
+  Time asked_at_ = now();
+  Duration loop_time_{};
+  FreeCores free_cores_;
   double work_at_last_look_ = 0;
 };
 

@@ -6,8 +6,6 @@
 
 namespace gangway {
 
-constexpr Duration kShortOfCores = 300us;  // every core is busy
-
 // From 1 on the host is *starved*: such waits alone would fill a pause, or put its heartbeats at
 // risk.
 inline double starvation(Duration core_wait, Duration max_pause) {

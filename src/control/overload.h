@@ -20,12 +20,14 @@ class Overload {
   using Slot = std::shared_ptr<void>;                    // it must not outlive this object
 
   // A move that is to be `alone` shares its cores with no other.
-  bool has_room(Ends ends, bool alone);
+  bool has_room(Ends ends, bool alone, Time now);
+  bool has_room_for_redirect(const proto::HostRecord& to, Time now);
   Slot take(Ends ends, bool alone);
 
   // `share` is of the pause's limit, and is 1 if it was cut short.
   void note_pause(Ends ends, double share, Time ordered, Time now);
-  // To be called a few times a second for each host that has moves.
+  // To be called a few times a second for each host that has moves. The wait is 0 unless the host
+  // is short of cores.
   void note_core_wait(const proto::HostRecord& host, Duration wait, Duration max_pause, Time now);
 
  private:
@@ -38,7 +40,9 @@ class Overload {
     int used = 0;
     int alone = 0;
     Time cut_at{}, changed_at{}, short_until{}, grows_from{};
+    std::optional<Time> starved_at;  // only a host's own limit has it
 
+    bool has_room(bool is_alone, Time now) const;
     void cut(double factor, double least_per_core, Time now);
   };
 

@@ -265,9 +265,9 @@ void RackLinks::mark(const std::string& host, Health::Presence presence) {
 
 void RackLinks::set_spec(const std::string& rack, RackSpec spec) {
   Link& link = open_link(rack);
-  link.spec.unordered_bytes = spec.unordered_bytes;  // this alone is no reason to call
-  if (same(link.spec, spec)) return;
+  const bool is_same = same(link.spec, spec);  // its estimates alone are no reason to call
   link.spec = std::move(spec);
+  if (is_same) return;
   link.dirty = true;
   link.changed.notify();
 }

@@ -206,7 +206,8 @@ Task<bool> Precopy::rest_if_starved() {
 // block each other. Returns true if the guest may be paused.
 Task<bool> Precopy::take_read_turns() {
   if (co_await rest_if_starved()) co_return false;
-  if (!parts_.verifier.doubt()) co_return true;
+  // A starved host seems calm while its moves rest, and would be starved again if all went on.
+  if (!parts_.verifier.doubt() && rests_for_cores_ == 0) co_return true;
   if (!waits_for_turns_since_) waits_for_turns_since_ = now();
   if (now() >= *waits_for_turns_since_ + kMaxWaitForTurns) co_return true;
   turn_ = parts_.host.full_reads.try_take_turn();
@@ -214,6 +215,7 @@ Task<bool> Precopy::take_read_turns() {
       !(co_await parts_.destination.call<proto::ReadTurnTaken>(proto::TakeReadTurn())).taken()) {
     turn_.reset();
   }
+  if (!turn_ && rests_for_cores_ > 0) co_await sleep(kLeastRestForCores);
   co_return turn_ != nullptr;
 }
 

@@ -32,6 +32,11 @@ constexpr double kStartMargin = 3;
 // estimate.
 constexpr double kLookaheadForDomain = 2.5;
 constexpr double kLookaheadForEmulated = 0.25;
+constexpr double kRoomyUplink = 0.7;  // a share of the cap
+
+constexpr int kTicksToFullSpeed = 3;
+constexpr int kMostTicksToStart = 10;
+constexpr int kTicksStillBusy = 5;  // a busy host has idle moments
 
 // The coordinator needs a moment to learn that an order has been carried out.
 constexpr Duration kRepeatDelay = 1s;
@@ -45,25 +50,42 @@ double seconds_left(const proto::MoveOrder& order, double share_left) {
 // A domain's move needs a moment to show how much it can send. Moves that are started meanwhile
 // cannot be taken back, and would all share the uplink, and end, together.
 bool is_starting(const Admission::Move& move) {
-  constexpr int kTicksToFullSpeed = 3;
-  constexpr int kMostTicksToStart = 10;
   return !move.order.uuid().empty() && !move.progress.bulk_done() &&
          move.ticks_sending < kTicksToFullSpeed && move.ticks < kMostTicksToStart;
+}
+
+// Whether a move will have sent its cold pages in less time than it took to begin sending them.
+bool is_ending(const Admission::Move& move) {
+  if (move.ticks_sending < kTicksToFullSpeed) return move.progress.bulk_done();
+  const double left = move.progress.share_left();
+  const int ticks_to_start = std::min(move.ticks - move.ticks_sending + 1, kMostTicksToStart);
+  return move.progress.bulk_done() || left * move.ticks_sending < (1 - left) * ticks_to_start;
 }
 
 }  // namespace
 
 void Admission::set_orders(const proto::SyncRack& sync_request) {
-  if (idle()) limit_ = kMinMoves;  // this drain may be nothing like the last
+  if (idle()) {  // this drain may be nothing like the last
+    limit_ = kMinMoves;
+    used_ = 0;
+  }
   orders_.assign(sync_request.orders().begin(), sync_request.orders().end());
   unordered_bytes_ = sync_request.unordered_bytes();
   cap_ = std::max(sync_request.cap_bits_per_second() / 8.0, 1.0);
+  for (const proto::MoveOrder& order : orders_) {
+    if (order.destination_is_busy()) note_busy(order.destination());
+  }
 }
 
+void Admission::note_busy(const std::string& host) { busy_[host] = kTicksStillBusy; }
+
 void Admission::observe(double waiting, double used) {
+  used_ = used;
+  for (auto& [host, ticks] : busy_) --ticks;
+  std::erase_if(busy_, [](const auto& host) { return host.second == 0; });
   for (auto& [id, move] : running_) {
     ++move.ticks;
-    move.ticks_sending += move.progress.share_left() < 1;
+    move.ticks_sending += move.progress.share_left() < 1 && !move.progress.awaits_destination();
   }
   const size_t bulk = count_bulk();
   const bool may_grow = std::ranges::none_of(running_ | std::views::values, is_starting);
@@ -91,6 +113,9 @@ const proto::MoveOrder* Admission::admit(Time now) {
   set_priorities(uplink_seconds);
   const auto is_full_for = [&, bulk = count_bulk(),
                             in_hand = seconds_in_hand()](const auto& order) {
+    // The coordinator bounds the moves of domains, by their hosts' cores.
+    if (!order.uuid().empty() && in_hand < kLookaheadForDomain && used_ < kRoomyUplink)
+      return false;
     const double lookahead = order.uuid().empty() ? kLookaheadForEmulated : kLookaheadForDomain;
     return bulk >= (in_hand < lookahead ? max_moves() : limit_);
   };
@@ -110,7 +135,10 @@ const proto::MoveOrder* Admission::admit(Time now) {
     }
     const bool critical = kStartMargin * seconds_left(order, 1) > uplink_seconds;
     if (!critical && (is_full_for(order) || (has_heavy_writer && is_heavy_writer(order)))) continue;
-    if (!order.uuid().empty() && has_enough_to_send(order.source())) continue;
+    if (!order.uuid().empty() &&
+        (has_enough_to_do(order.source()) || has_enough_to_do(order.destination()))) {
+      continue;
+    }
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
     best = &order;
@@ -160,22 +188,22 @@ void Admission::set_priorities(double uplink_seconds) {
   }
 }
 
-// Two large moves can use all of a host's cores. It gets another only once they have left some
-// free.
-bool Admission::has_enough_to_send(const std::string& source) const {
+// Two large moves can keep a host busy, and more would only reach their pauses together. So it gets
+// another if it has been idle in part, or just in time to take the place of one.
+bool Admission::has_enough_to_do(const std::string& host) const {
   constexpr int kLargeMoves = 2;
   constexpr double kLargeSeconds = 0.75;  // shorter ones mostly wait for libvirt
   int large = 0;
-  bool may_be_short = short_of_cores_.contains(source);
+  bool may_be_busy = busy_.contains(host);
   for (const auto& [id, move] : running_) {
-    if (move.order.source() != source || move.progress.bulk_done() ||
-        move.order.host_seconds() < kLargeSeconds) {
+    if ((move.order.source() != host && move.order.destination() != host) ||
+        move.order.host_seconds() < kLargeSeconds || is_ending(move)) {
       continue;
     }
     ++large;
-    may_be_short |= is_starting(move);
+    may_be_busy |= is_starting(move);
   }
-  return large >= kLargeMoves && may_be_short;
+  return large >= kLargeMoves && may_be_busy;
 }
 
 // Counts how often the order shares a host or a destination rack with a move that is sending cold

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/units.h"
@@ -41,7 +40,7 @@ class Admission {
   const proto::MoveOrder* admit(Time now);
   // Only a move's own source is believed.
   void note_progress(const proto::MoveProgress& progress, std::string_view source);
-  void set_short_of_cores(std::set<std::string> hosts) { short_of_cores_ = std::move(hosts); }
+  void note_busy(const std::string& host);  // it can do no more just now: see CoreWait
   void finished(uint64_t id, Time now);
 
   // Returns the priority of a move's cold pages, as of the last admit(). It is from 0 to 1, and is
@@ -61,7 +60,7 @@ class Admission {
   double seconds_in_hand() const;
   double backlog() const;
   void set_priorities(double uplink_seconds);
-  bool has_enough_to_send(const std::string& source) const;
+  bool has_enough_to_do(const std::string& host) const;
   std::optional<int> contention(const proto::MoveOrder& order) const;
 
   std::vector<proto::MoveOrder> orders_;  // in the plan's order
@@ -70,7 +69,8 @@ class Admission {
   std::map<uint64_t, Move> running_;
   std::map<uint64_t, Time> finished_;  // each is not started again before this time
   size_t limit_ = 0;
-  std::set<std::string> short_of_cores_;
+  double used_ = 0;                  // of the cap, in the last tick
+  std::map<std::string, int> busy_;  // by host: for how many more ticks
 };
 
 }  // namespace gangway::rack

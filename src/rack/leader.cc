@@ -333,11 +333,9 @@ Task<> Leader::admit_moves() {
     const double seconds = to_seconds(now() - began);
     const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
     const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
-    std::set<std::string> short_of_cores;
     for (const auto& [name, host] : hosts_) {
-      if (host.core_wait_us > 0) short_of_cores.insert(name);
+      if (host.core_wait_us > 0) admission_.note_busy(name);
     }
-    admission_.set_short_of_cores(std::move(short_of_cores));
     admission_.observe(waiting, used);
     spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves, limit {}", 100 * used, waiting,
                   admission_.running().size(), admission_.limit());

@@ -4,8 +4,9 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/core_wait.h"
+#include "control/drain/tombstone.h"
 #include "ledger/rules/proofs.h"
-#include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
 namespace {
@@ -14,12 +15,16 @@ namespace {
 // more choice, and enough to do between two SyncRacks when guests are small.
 constexpr size_t kMinOrders = 8;
 constexpr size_t kMaxOrders = 24;
+constexpr size_t kMaxOrdersByHosts = 64;
 constexpr size_t kGuestsPerOrder = 6;
 constexpr Duration kOrderBurst = 200ms;  // see ClusterView::moves_a_second
 constexpr uint64_t kThinCap = 20'000'000;
 // By then, a rack that has not heard of the drain is in trouble, and is not waited for.
 constexpr Duration kPropagationDelay = 2s;
 constexpr size_t kMinPerDestination = 6;  // moves, where destinations are the bottleneck
+constexpr double kFullUplink = 0.7;       // a share of the cap
+constexpr double kCalm = 0.25;            // of starvation()
+constexpr Duration kLongestWaitForCalm = 30s;
 
 using End = std::string LeavingGuest::*;  // the source or the destination
 
@@ -36,27 +41,6 @@ size_t fair_share(const DrainState::Source& source, End end, size_t orders) {
 
 size_t count_like(const DrainState::Source& source, End end, const LeavingGuest& entry) {
   return std::ranges::count(source.ordered, entry.*end, end);
-}
-
-// Afterwards the move has been opened, or can never be opened.
-Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
-  const ledger::Ledger& ledger = cluster.ledger;
-  const std::string name = ledger::move_name(order.id());
-  co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    const proto::GuestRecord& guest = value_at(ledger.guests.all(), order.guest()).record;
-    const bool may_be_opened =
-        guest.has_definition() ||
-        (!order.uuid().empty() && !ledger.guests.unreadable().contains(order.guest()));
-    if (!may_be_opened || ledger::is_record_of(guest, order.id()) || ledger.moves.find(name) ||
-        ledger.moves.unreadable().contains(name)) {
-      return {};
-    }
-    auto tombstone = ledger::tombstone(order.id(), order.guest(), order.source(), unix_ms());
-    tombstone.set_reason("its order was withdrawn");
-    ledger.guests.expect(transaction, order.guest(), ledger.guests.revision(order.guest()));
-    ledger.moves.put(transaction, name, 0, tombstone);
-    return {};
-  });
 }
 
 constexpr Duration kWindDown = 6s;  // pages of an aborted move go on crossing for a while
@@ -99,13 +83,21 @@ void Dispatcher::step() {
   }
   const auto& caps = replanner_.destination_caps();
   const size_t destinations = caps.size();
-  const bool funnel = destinations > 0 && sending > std::reduce(caps.begin(), caps.end());
+  const auto is_full = [&](const std::string& rack) {
+    return cluster_.racks.uplink(rack).share_of_cap() > kFullUplink;
+  };
+  const bool funnel =
+      destinations > 0 && sending > std::reduce(caps.begin(), caps.end()) &&
+      (!state_.outlook.are_hosts_the_limit() || std::ranges::any_of(state_.entered, is_full));
   const size_t moves = std::clamp(state_.guests.size() / (2 * kGuestsPerOrder),
                                   destinations * kMinPerDestination, destinations * kMaxOrders);
   for (auto& [rack, source] : state_.sources) {
     size_t max = state_.record.cap_bits_per_second() < kThinCap
                      ? kMinOrders
                      : std::clamp(source.guests / kGuestsPerOrder, kMinOrders, kMaxOrders);
+    // The orders of busy hosts stay listed, and a host that becomes free must find one of its own.
+    if (max > kMinOrders && state_.outlook.are_hosts_the_limit())
+      max = std::max(max, std::min(2 * cluster_.records.hosts_in(rack).size(), kMaxOrdersByHosts));
     if (funnel) {
       const size_t share = std::max(1.0, std::round(moves * source.bytes_left / bytes_left));
       max = std::min(max, share - std::min(share, source.moving));
@@ -235,15 +227,22 @@ bool Dispatcher::is_due(const LeavingGuest& entry) const {
 }
 
 bool Dispatcher::have_cores_for(const LeavingGuest& entry) const {
-  return !entry.is_domain ||
-         cluster_.overload.has_room(state_.ends(entry.source, entry.destination),
-                                    entry.retry.needs_quiet_hosts());
+  if (!entry.is_domain) return true;
+  if (entry.retry.has_one_stop_left() && now() < entry.retry.failed_at + kLongestWaitForCalm) {
+    const Duration wait = std::max(cluster_.racks.core_wait(entry.source),
+                                   cluster_.racks.core_wait(entry.destination));
+    if (starvation(wait, cluster_.max_pause(entry.definition, state_.record.gang())) > kCalm)
+      return false;
+  }
+  return cluster_.overload.has_room(state_.ends(entry.source, entry.destination),
+                                    entry.retry.needs_quiet_hosts(), now());
 }
 
 // At each step, since a move may have been redirected, or ordered by an earlier coordinator.
 void Dispatcher::take_slot(LeavingGuest& entry) {
   if (!entry.is_domain) return;
-  const Overload::Ends ends = state_.ends(entry.source, entry.destination);
+  const Overload::Ends ends = state_.ends(
+      entry.source, entry.redirect ? entry.redirect->order.destination() : entry.destination);
   entry.slot = cluster_.overload.take(ends, entry.retry.needs_quiet_hosts());
   const Duration max_pause = cluster_.max_pause(entry.definition, state_.record.gang());
   for (const proto::HostRecord* end : ends) {
@@ -280,12 +279,17 @@ bool Dispatcher::send_to(LeavingGuest& entry, const std::string& host) {
     return true;
   }
   if (state_.record.gang().dedup() != proto::Gang::RACK) return false;
+  if (entry.is_domain &&
+      !cluster_.overload.has_room_for_redirect(*cluster_.ledger.hosts.find(host), now())) {
+    return false;
+  }
   const ClusterView::Reservation disks = reserve_disks(entry, host);
   if (!disks) return false;
   spdlog::info("redirecting from {} to {}: guest={} drain={}", entry.destination, host, entry.name,
                state_.id());
   entry.redirect = {make_order(entry, host),
                     cluster_.reserve(host, entry.definition, ClusterView::Purpose::kMove), disks};
+  take_slot(entry);
   return true;
 }
 
@@ -373,7 +377,10 @@ void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
     }
     auto& orders = specs[rack].orders;
     for (size_t i = 0; i < source.ordered.size(); ++i) {
-      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);
+      const LeavingGuest& entry = *source.ordered[i];
+      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), entry.order)
+          ->set_destination_is_busy(entry.is_domain &&
+                                    cluster_.racks.core_wait(entry.destination) > 0s);
     }
   }
   for (const LeavingGuest* entry : state_.moving) {

@@ -25,6 +25,8 @@ class Gauge {
     co_await sleep(span);
     co_return 0s;
   }
+  // Whether this daemon could have got no more of it since the last call.
+  virtual bool was_saturated() { return false; }
 
   // The work of one probe. It is more than a cache or a token bucket can hide.
   virtual double probe_size() const = 0;

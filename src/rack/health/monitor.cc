@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "base/core_wait.h"
-
 namespace gangway::rack {
 namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLongWait = 20ms;  // a tiny piece of work usually waits for under a millisecond
 constexpr Duration kSuspectAfter = 3 * kLongWait;
+// A virtual machine wakes late even with idle cores, but not as late as a quota makes it.
+constexpr Duration kLongCoreWait = 3ms;
 constexpr Duration kLongestProbe = 300ms;
 constexpr size_t kLoadsInProbe = 4;
 constexpr size_t kNeighboursAsked = 2;
@@ -54,9 +54,9 @@ Task<> HealthMonitor::stay_audible() {
 Task<> HealthMonitor::tell_core_wait() {
   for (proto::CoreWait told;;) {
     co_await member_.changed().until([&] { return member_.is_in_drain() || told.us() > 0; });
-    const Duration wait =
-        co_await resources_.at(proto::SLOW_CORES).gauge->wait_on_waking(kLookEvery);
-    const bool matters = wait >= kShortOfCores && member_.is_in_drain();
+    Gauge& cores = *resources_.at(proto::SLOW_CORES).gauge;
+    const Duration wait = std::max<Duration>(co_await cores.wait_on_waking(kLookEvery), 1us);
+    const bool matters = (cores.was_saturated() || wait >= kLongCoreWait) && member_.is_in_drain();
     if (!matters && told.us() == 0) continue;
     told.set_us(matters ? to_microseconds(std::min<Duration>(wait, 1s)) : 0);
     member_.core_wait = told.us() * 1us;

@@ -18,7 +18,7 @@ class Overloads : public testing::Test {
   // Starts as many moves as fit, in place of the last ones.
   size_t fill(Overload::Ends ends) {
     slots_.clear();
-    while (overload_.has_room(ends, false)) slots_.push_back(overload_.take(ends, false));
+    while (overload_.has_room(ends, false, now_)) slots_.push_back(overload_.take(ends, false));
     ordered_ = now_ += 1ms;
     return slots_.size();
   }
@@ -28,7 +28,7 @@ class Overloads : public testing::Test {
     while (seconds-- > 0) overload_.note_core_wait(small_, core_wait, 1min, now_ += 1s);
   }
 
-  const proto::HostRecord small_ = host(1, 4), large_ = host(2, 64);
+  const proto::HostRecord small_ = host(1, 2), large_ = host(2, 64);
   const Overload::Ends ends_{&small_, nullptr};
   Overload overload_;
   std::vector<Overload::Slot> slots_;
@@ -36,49 +36,64 @@ class Overloads : public testing::Test {
 };
 
 TEST_F(Overloads, EitherEndLimitsTheMoves) {
-  EXPECT_EQ(fill({&small_, &large_}), 8);
-  EXPECT_EQ(fill({&large_, &small_}), 8);
+  EXPECT_EQ(fill({&small_, &large_}), 6);
+  EXPECT_EQ(fill({&large_, &small_}), 6);
 }
 
 TEST_F(Overloads, HostsThatShareTheirCoresShareALimit) {
   proto::HostRecord housemate = small_;
   housemate.set_name("another");
-  EXPECT_EQ(fill({&small_, &housemate}), 4);
+  EXPECT_EQ(fill({&small_, &housemate}), 3);
 }
 
 TEST_F(Overloads, LatePausesOfOneWaveCutOnceAndNeverToNothing) {
-  for (const size_t moves : {8, 4, 2, 1, 1}) {
+  wait(1ms, 1);
+  for (const size_t moves : {6, 3, 1, 1}) {
     EXPECT_EQ(fill(), moves);
     for (size_t i = 0; i < moves; ++i) pause(2);
   }
   wait(0s, 20);
-  EXPECT_EQ(fill(), 8) << "large moves have too few pauses to bring it back";
+  EXPECT_GE(fill(), 6) << "large moves have too few pauses to bring it back";
 }
 
 TEST_F(Overloads, ALongPauseCountsOnlyWhileCoresAreShort) {
   fill();
   pause(0.8);
-  EXPECT_EQ(fill(), 8);
+  EXPECT_EQ(fill(), 6);
   wait(1ms, 1);
   pause(0.8);
-  EXPECT_LT(fill(), 8);
+  EXPECT_LT(fill(), 6);
   for (int i = 0; i < 100; ++i) pause(0.1);
-  EXPECT_GT(fill(), 8);
+  EXPECT_GT(fill(), 6);
+}
+
+TEST_F(Overloads, IdleCoresGetMoreMovesAndKeepOneEachWhateverThePauses) {
+  fill();
+  wait(0s, 1);
+  EXPECT_GT(fill(), 6);
+  for (int wave = 0; wave < 5; ++wave) {
+    fill();
+    pause(2);
+  }
+  EXPECT_EQ(fill(), small_.cores());
 }
 
 TEST_F(Overloads, AStarvedHostStartsFewerWhateverThePauseLimit) {
   fill();
-  wait(100ms, 2);
-  EXPECT_EQ(fill(), 2);
+  wait(100ms, 1);
+  EXPECT_EQ(fill(), 1);
+  EXPECT_FALSE(overload_.has_room_for_redirect(small_, now_));
+  now_ += 1min;
+  EXPECT_EQ(fill(), 3);
 }
 
 TEST_F(Overloads, AMoveCanHaveItsMachinesToItself) {
   Overload::Slot slot = overload_.take(ends_, false);
-  EXPECT_FALSE(overload_.has_room(ends_, true));
+  EXPECT_FALSE(overload_.has_room(ends_, true, now_));
   slot = overload_.take(ends_, true);
   EXPECT_EQ(fill(), 0);
   slot.reset();
-  EXPECT_TRUE(overload_.has_room(ends_, true));
+  EXPECT_TRUE(overload_.has_room(ends_, true, now_));
 }
 
 }  // namespace

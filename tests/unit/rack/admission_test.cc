@@ -114,9 +114,23 @@ TEST_F(Admissions, GiveASourceAThirdLargeDomainOnlyIfItHasCoresLeft) {
   }
   EXPECT_EQ(admit_all(), 2);
   for (const uint64_t id : {1, 2}) tell(id, 0.9);
-  admission_.set_short_of_cores({"one"});
-  EXPECT_EQ(run_ticks(5, 0.001), 2);
-  admission_.set_short_of_cores({});
+  admission_.note_busy("one");
+  EXPECT_EQ(run_ticks(4, 0.001), 2);
+  EXPECT_EQ(run_ticks(1, 0.001), 3);
+}
+
+TEST_F(Admissions, GiveABusyDestinationItsNextLargeDomainJustInTime) {
+  order(10);
+  for (proto::MoveOrder& each : *sync_request_.mutable_orders()) {
+    each.set_uuid("a domain");
+    each.set_destination("one");
+    each.set_destination_is_busy(true);
+    each.set_host_seconds(100);
+  }
+  EXPECT_EQ(run_ticks(2, 0.001), 2);
+  for (const uint64_t id : {1, 2}) tell(id, 0.5);
+  EXPECT_EQ(run_ticks(9, 0.001), 2);
+  tell(1, 0.1);  // about one tick's worth, and it took two to start
   EXPECT_EQ(admit_all(), 3);
 }
 

@@ -48,7 +48,9 @@ Asking ahead overlaps all but the first preparation and the last completion with
 The 16 instances that a rack asks ahead are reasoned from the target: 8.5 moves a second from two racks of 32 hosts, for 7 s, are 30 a rack, and two for each host give 64. No other number was tried.
 The prototype measured 5.3 CPU seconds of OpenStack's services for each move, so that rate would take 45 of their cores. It has not been run.
 
-## Tried by hand on that cloud, once each
+Without a `[nova]` there is no socket, task or call, and a step of the coordinator tests a pointer.
+
+## Also tried on that cloud, once each
 
 | case | result |
 |---|---|
@@ -57,4 +59,6 @@ The prototype measured 5.3 CPU seconds of OpenStack's services for each move, so
 | the coordinator is killed while Nova prepares | its successor uses the prepared migrations. Nova failed to plug one port, and that guest's second migration worked |
 | `gangway stage`, then the drain | 1.2 MB cross, and the drain takes 12.1 s, nearly all of it Nova's |
 
-Without a `[nova]` there is no socket, task or call, and a step of the coordinator tests a pointer.
+In one drain, three of five first attempts aborted with "the domain has changed". A description had the time of its base image, as proof that its host
+can read that, and Nova touches the image for each migration. A Nova instance needs no such proof, and no longer has it. With the image touched
+every 0.4 s, one move in one aborted before that change, and none in five after it.

@@ -29,6 +29,8 @@ void describe_for_nova(proto::GuestDefinition& guest, const nova::HostSettings& 
   const bool is_listed = settings.isolates(guest.tenant());
   if (is_unknown || is_listed) guest.set_isolated(true);
   if (!has_driver) return;
+  // Nova touches a base image for each migration, which would change all domains that share it.
+  domain.clear_seen();
   std::vector<std::string> needs(domain.needs().begin(), domain.needs().end());
   std::erase_if(needs, [&](const auto& need) { return is_left_to_nova(need, domain.uuid()); });
   needs.emplace_back(ledger::kDriverNeed);

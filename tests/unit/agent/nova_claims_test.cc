@@ -130,6 +130,7 @@ TEST_F(NovaClaimsTest, AsksTheLedgerIfItsFilesAreLost) {
 TEST(NovaNeeds, APlanAsksOnlyForWhatNovaDoesNotPrepare) {
   proto::GuestDefinition guest;
   guest.set_tenant("p");
+  guest.mutable_libvirt()->add_seen(1);
   guest.mutable_libvirt()->set_uuid("u");
   guest.mutable_libvirt()->set_manager(ledger::kNova);
   for (const char* need : {"bridge qbr1", "storage id /nova/u", "storage id /dev/sdb",
@@ -142,6 +143,7 @@ TEST(NovaNeeds, APlanAsksOnlyForWhatNovaDoesNotPrepare) {
   EXPECT_THAT(ledger::why_it_must_stay(guest), testing::StartsWith("OpenStack Nova manages it"));
   describe_for_nova(guest, isolating, /*has_driver=*/true);
   EXPECT_EQ(ledger::why_it_must_stay(guest), "");
+  EXPECT_TRUE(guest.libvirt().seen().empty());
   EXPECT_THAT(guest.libvirt().needs(),
               testing::ElementsAre("storage id /nova/u", "file /usr/bin/kvm",
                                    "use interface/script", "driver", "isolation p"));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "dedup/log_index.h"
 #include "dedup/verified_pages.h"
 
@@ -34,10 +36,18 @@ class StagedPages {
   // Whether some were found damaged, or were erased to free the disk.
   bool has_lost_some() const;
 
+  // The fingerprint that each page of a guest was last staged with, or 0. It is only in memory.
+  // A guest is known by its host too, since deltas show a source something of the earlier pages.
+  using HostAndGuest = std::pair<std::string, std::string>;
+  using Layout = std::vector<page::Fingerprint>;
+  std::shared_ptr<Layout> layout(const HostAndGuest& guest, size_t pages);
+  std::shared_ptr<const Layout> find_layout(const HostAndGuest& guest) const;  // or null
+
  private:
   std::pair<vault::Log*, vault::Location> locate(page::Fingerprint fingerprint) const;
 
   std::deque<LogIndex> logs_;
+  std::map<HostAndGuest, std::shared_ptr<Layout>> layouts_;
   std::shared_ptr<vault::Log> open_;
   uint64_t end_ = 0;  // of that
   bool found_damage_ = false;

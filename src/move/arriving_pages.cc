@@ -35,6 +35,7 @@ ArrivingPages::ArrivingPages(rack::Member& member, std::shared_ptr<dedup::DedupS
           record.definition().has_libvirt() ? transfer::Keeping::kCache : transfer::Keeping::kImage,
           source_, "guest=" + record.definition().name()) {
   if (!sink_->is_attached()) offered_early_ = 0;
+  receiver_.use_staged_versions_of(record.definition().name());
   source_->expect_congestion();
   source_->set_patient(true);  // the coordinator aborts the move of a source that has frozen
 }

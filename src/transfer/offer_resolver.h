@@ -1,5 +1,6 @@
 #pragma once
 
+#include "transfer/earlier_versions.h"
 #include "transfer/page_placer.h"
 
 namespace gangway::transfer {
@@ -57,6 +58,7 @@ class OfferResolver {
   const OfferRequest& offer_;
   const page::Prover prover_;
   PagePlacer placer_;
+  EarlierVersions earlier_{destination_, offer_};
   dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;
   size_t claims_ = 0;  // under way

@@ -259,7 +259,9 @@ def _offer_bytes(record, batches):
     offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
     if not record.faults():  # a source that is struck may never give its statistics
         offers = min(offers, record.claimed_pages("offered"))
-        again = min(again, record.claimed_pages("offered_again"))
+        # A page that has changed since it was staged has an old version too.
+        changed = record.claimed("pages", "crossed") if record.claimed("staged", "guests") else 0
+        again = min(again, record.claimed_pages("offered_again") + changed)
     return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again
 
 

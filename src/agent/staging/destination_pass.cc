@@ -59,15 +59,22 @@ DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
                                  size_t pages, net::ConnectionPtr source)
     : disk_(disk),
       log_(session->staging_log()),
+      layout_(session->store().staged().layout({guest.source(), guest.guest()}, pages)),
       sink_(std::make_unique<HashSink>(*session, guest.dedup_domain(), pages)),
       receiver_(session, *sink_, transfer::Keeping::kStaged, std::move(source),
                 "guest=" + guest.guest()) {}
 
 Task<proto::Accepted> DestinationPass::accept(const proto::Offer& offer) {
-  const size_t pages =
-      transfer::read_runs(offer.pages(), sink_->table().size(), transfer::kMaxPagesInOffer).size();
-  const auto room = co_await disk_.reserve(pages * kPageSize);
-  co_return co_await receiver_.accept(offer);
+  const auto pages =
+      transfer::read_runs(offer.pages(), sink_->table().size(), transfer::kMaxPagesInOffer);
+  const auto room = co_await disk_.reserve(pages.size() * kPageSize);
+  proto::Accepted accepted = co_await receiver_.accept(offer);
+  const auto fingerprinter = receiver_.session()->fingerprinter(sink_->isolated_tenant(), 0);
+  for (const PageNumber page : pages) {
+    const page::Digest& digest = sink_->table().digest(page);
+    if (!digest.is_zero()) (*layout_)[page] = fingerprinter(digest);
+  }
+  co_return accepted;
 }
 
 }  // namespace gangway::agent

@@ -20,6 +20,7 @@ class DestinationPass {
  private:
   dedup::StagingDisk& disk_;
   const std::shared_ptr<vault::Log> log_;
+  const std::shared_ptr<dedup::StagedPages::Layout> layout_;
   const std::unique_ptr<transfer::PageSink> sink_;
   transfer::PageReceiver receiver_;
 };

@@ -41,6 +41,18 @@ TEST_F(Staging, OnlyReadsItsGuestWhoseMoveThenSendsOnlyWhatHasChanged) {
   EXPECT_EQ(move(guest, "b1").pages().crossed(), 7);
 }
 
+TEST_F(Staging, LetsAPageThatHasChangedALittleCrossAsADelta) {
+  ScriptedGuest& guest = cluster_.boot("a1", kContent);
+  stage(guest, "b1");
+  std::string later = kContent;
+  for (size_t page = 0; page < kPages; page += 2) ++later[page * kPageSize + 1000];
+  later.replace(kPageSize, kPageSize, zero_pages(1));
+  guest.on("a1").write(0, later);
+  const proto::PageCounts pages = move(guest, "b1").pages();
+  EXPECT_EQ(pages.crossed(), kPages / 2);
+  EXPECT_EQ(pages.crossed_as_delta(), kPages / 2);
+}
+
 TEST_F(Staging, ServesAGuestThatGoesToAnotherHostOfTheRack) {
   ScriptedGuest& guest = cluster_.boot("a1", kContent);
   stage(guest, "b1");
@@ -78,7 +90,9 @@ TEST_F(Staging, CompressesAgainstPagesThatItHasStaged) {
   const std::string first = pages_from(1, 100);
   ScriptedGuest& guest =
       cluster_.boot("a1", first + pages_from(1000, 400) + first.substr(7) + "1234567");
-  EXPECT_EQ(stage(guest, "b1").pages().lacked_bases(), 0);
+  const auto own = stage(guest, "b1").pages();
+  EXPECT_LT(own.page_bytes(), 550 * kPageSize);
+  EXPECT_EQ(own.lacked_bases(), 0);
   stage(cluster_.boot("a1", code_from(2000, 100, 1)), "b1");
   const auto pages = stage(cluster_.boot("a1", code_from(2000, 100, 2)), "b2").pages();
   EXPECT_EQ(pages.shared_bases(), 100);

@@ -135,12 +135,14 @@ def _of_controller(site: Site) -> dict[str, Sections]:
                 "rpc_state_report_workers": 0,
             },
             "database": _database("neutron"),
+            "quotas": {"quota_port": -1},
             "ml2": {"type_drivers": "flat,local", "mechanism_drivers": "openvswitch"},
         },
         "cinder": {
             "DEFAULT": {
                 "api_paste_config": "/usr/share/cinder-common/api-paste.ini",
                 "osapi_volume_workers": 1,
+                "quota_volumes": -1,
                 "enabled_backends": "lab",
                 "state_path": site.lab.memory / "volumes",
             },

@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import threading
 from collections.abc import Iterator
 
 from nova import context as contexts
@@ -41,9 +40,7 @@ class Departure:
         self._manager = manager
         self._data = data
         self._mappings = mappings
-        self._vifs = data.vifs if "vifs" in data else []
         self.claim = Claim(agent, data.migration.instance_uuid, data.migration.uuid)
-        self.ended = threading.Event()
 
     @classmethod
     def from_note(cls, manager: ComputeManager, agent: Agent, note: str) -> "Departure":
@@ -78,7 +75,7 @@ class Departure:
 
     def conclude(self, context: contexts.RequestContext, outcome: str) -> None:
         """Returns once all records agree with the outcome."""
-        uuid, ports = self.claim.instance, [vif.port_id for vif in self._vifs]
+        uuid = self.claim.instance
         _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
         with logging_failure(f"end the migration of {uuid} in Nova's own way"):
             if outcome == "moved" or (outcome == "unknown" and not self._is_here()):
@@ -88,7 +85,7 @@ class Departure:
 
         def settle() -> None:
             if outcome != "unknown" or self._is_here() or not find_instance(context, uuid):
-                Records(self._manager, self.claim.migration).settle(_STATUS[outcome], ports)
+                Records(self._manager, self.claim.migration).settle(_STATUS[outcome])
 
         persist(f"settle the records of {uuid}", settle)
 
@@ -114,7 +111,8 @@ class Departure:
         manager, driver = self._manager, self._manager.driver
         instance = objects.Instance.get_by_uuid(context, self.claim.instance)
         volumes = manager._get_instance_block_device_info(context, instance, bdms=self._mappings)
-        network = NetworkInfo.hydrate([vif.source_vif for vif in self._vifs])
+        vifs = self._data.vifs if "vifs" in self._data else []
+        network = NetworkInfo.hydrate([vif.source_vif for vif in vifs])
         driver.post_live_migration(context, instance, volumes, self._data)
         driver.post_live_migration_at_source(context, instance, network)
         if not self._data.is_shared_instance_path:

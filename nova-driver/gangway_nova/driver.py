@@ -38,10 +38,14 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._manager = virtapi._compute
         self._agent = Agent(Path(CONF.gangway.directory))
         self._departures: list[Departure] = []
+        self._migrating: list[str] = []  # claimed instances, from their preparation on
         self._finishing: set[str] = set()
 
     def _departures_of(self, uuid: str) -> list[Departure]:
         return [each for each in self._departures if each.claim.instance == uuid]
+
+    def _is_moving(self, uuid: str) -> bool:
+        return uuid in self._migrating or bool(self._departures_of(uuid))
 
     # ---- Starting
 
@@ -67,8 +71,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         manager._init_instance = lambda context, instance: (
             None if self._departures_of(instance.uuid) else init_instance(context, instance)
         )
-        prepare = functools.partial(self._prepare, manager._do_pre_live_migration_from_source)
-        manager._do_pre_live_migration_from_source = prepare
+        manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
         for each in self._departures:
             utils.spawn(self._resume, each, each in noted, init_instance)
         utils.spawn(self._poll, self._host.get_hostname())
@@ -91,23 +94,29 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     # ---- At the source
 
-    def _prepare(
+    def _migrate(
         self,
-        novas_own: Callable[..., Any],
+        novas_own: Callable[..., None],
         context: contexts.RequestContext,
         dest: str,
         instance: objects.Instance,
         block_migration: bool,
         migration: objects.Migration,
-        *rest: Any,
-    ) -> Any:
-        """A destination that dies meanwhile leaves an attachment, which fails each later attempt."""
+        data: Any,
+    ) -> None:
+        """Surrounds the manager's whole migration, whose preparation a driver does not see."""
+        if not self._agent.has_claimed(instance.uuid):
+            return novas_own(context, dest, instance, block_migration, migration, data)
+        self._migrating.append(instance.uuid)
         try:
-            return novas_own(context, dest, instance, block_migration, migration, *rest)
+            novas_own(context, dest, instance, block_migration, migration, data)
         except Exception:
+            # A destination that dies while it prepares leaves an attachment, which fails each retry.
             with logging_failure(f"settle the records of {instance.uuid}"):
                 records.Records(self._manager, migration.uuid).settle("error")
             raise
+        finally:
+            self._migrating.remove(instance.uuid)
 
     def live_migration(
         self,
@@ -124,6 +133,11 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._departures.append(departure)
         try:
             if is_claimed := departure.claim.bind(dest):
+                instance.refresh()
+                if instance.task_state != task_states.MIGRATING:
+                    raise exception.MigrationError(
+                        reason="another order came while it was prepared"
+                    )
                 guest = self._host.get_guest(instance)
                 source_xml = guest.get_xml_desc(dump_migratable=True)
                 destination_xml = self._destination_xml(instance, guest, migrate_data)
@@ -133,7 +147,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             _log.exception("Could not hand the migration of %s to Gangway", instance.uuid)
             return self._end(context, departure, "stayed")
         if not is_claimed:
-            self._forget(departure)
+            self._departures.remove(departure)
             return super().live_migration(
                 context, instance, dest, post_method, recover_method, block_migration, migrate_data
             )
@@ -166,13 +180,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     def _end(self, context: contexts.RequestContext, departure: Departure, outcome: str) -> None:
         departure.conclude(context, outcome)
-        self._forget(departure)
+        self._departures.remove(departure)
         departure.claim.end()
         self._notes.drop(departure.claim.migration)
-
-    def _forget(self, departure: Departure) -> None:
-        self._departures.remove(departure)
-        departure.ended.set()
 
     def live_migration_abort(self, instance: objects.Instance) -> None:
         if not (departures := self._departures_of(instance.uuid)):
@@ -197,7 +207,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """Returns the instance as it is afterwards, or None if it is deleted."""
         for departure in self._departures_of(instance.uuid):
             departure.claim.abort()
-            departure.ended.wait()
+        while self._is_moving(instance.uuid):
+            time.sleep(_POLL_SECONDS)
         return records.find_instance(context, instance.uuid)
 
     def reboot(
@@ -209,7 +220,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         *rest: Any,
         **named: Any,
     ) -> None:
-        was_moving = bool(self._departures_of(instance.uuid))
+        was_moving = self._is_moving(instance.uuid)
         now = self._end_moves(context, instance)
         if not now or (now.host == CONF.host and not was_moving):
             return super().reboot(context, instance, network_info, reboot_type, *rest, **named)
@@ -233,11 +244,10 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             self._manager.compute_rpcapi.terminate_instance(context, now, now.get_bdms())
             raise exception.InstanceNotFound(instance_id=instance.uuid)
         super().destroy(context, instance, *rest, **named)
-        ports = [vif["id"] for vif in instance.get_network_info()]
         for last in records.find_migrations(instance_uuid=instance.uuid)[-1:]:
             if is_deletion and last.is_live_migration and last.status != "completed":
                 with logging_failure(f"free what migration {last.uuid} holds"):
-                    records.Records(self._manager, last.uuid).erase("cancelled", ports)
+                    records.Records(self._manager, last.uuid).erase("cancelled")
 
     # ---- At the destination
 

@@ -4,7 +4,6 @@ Nova's own completion and rollback need both hosts, cannot be repeated, and only
 These steps work from any state that those leave, on any host, any number of times.
 """
 
-from collections.abc import Iterable
 from typing import Any
 
 from nova import context as contexts
@@ -58,11 +57,11 @@ class Records:
         self._uuid = self._migration.instance_uuid
         self._ends = {self._migration.source_compute, self._migration.dest_compute}
 
-    def settle(self, status: str, ports: Iterable[str] = ()) -> None:
-        """`status` is "completed" if the guest has moved. A deleted instance forgets its `ports`."""
+    def settle(self, status: str) -> None:
+        """`status` is "completed" if the guest has moved."""
         instance = find_instance(self._context, self._uuid)
         if not instance:
-            return self.erase(status, ports)
+            return self.erase(status)
         if (instance.task_state or "").startswith(_RIVAL_TASKS):
             raise exception.MigrationError(reason=f"the instance is {instance.task_state}")
         history = find_migrations(instance_uuid=self._uuid)
@@ -79,14 +78,8 @@ class Records:
             self._place(instance, home, node)
         self._close(status)
 
-    def erase(self, status: str, ports: Iterable[str]) -> None:
+    def erase(self, status: str) -> None:
         """Removes what the migration holds for a deleted instance. Nova's deletion leaves that."""
-        network = self._manager.network_api
-        for uuid in ports:
-            for port in network.list_ports(self._context, id=uuid)["ports"]:
-                if port["device_id"] in ("", self._uuid):  # or another instance has it by now
-                    for host in self._ends - {port["binding:host_id"]}:
-                        network.delete_port_binding(self._context, uuid, host)
         for attachment in self._attachments():
             self._manager.volume_api.attachment_delete(self._context, attachment.id)
         self._close(status)
@@ -99,7 +92,7 @@ class Records:
         network.migrate_instance_start(self._context, at_home, objects.Migration(dest_compute=home))
         for host in self._ends - {home}:
             network.setup_networks_on_host(self._context, at_home, host, teardown=True)
-        if any("migrating_to" in (vif["profile"] or {}) for vif in instance.get_network_info()):
+        if instance.host != home:
             network.get_instance_nw_info(self._context, at_home)  # renews Nova's copy
 
     def _attachments(self) -> list[Any]:

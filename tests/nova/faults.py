@@ -94,6 +94,11 @@ def test_one_copy_runs_and_all_records_agree(site, server, fault, end, phase, wi
         # An evacuation or a reboot that Nova has queued may outlast the drain.
         if status == 0 and wish != "delete":
             assert server.rack() != rack or not server.running_copies()
+        if (fault, wish) == ("libvirtd", "delete"):
+            state = lambda: (server.details() or {}).get("status")
+            site.wait_for("the deletion", lambda: state() in (None, "ERROR"))
+            if state():  # as with any deletion that finds libvirtd dead
+                ask(site, server, wish, migration)
         server.wait_for_agreement()
         drain.uncordon()
 

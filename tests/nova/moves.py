@@ -63,6 +63,9 @@ class Drain:
     def is_running(self):
         return self._process.poll() is None
 
+    def has_said_safe(self):
+        return self._process.poll() == 0
+
     def wait_for(self, what, holds):
         self._site.wait_for(what, lambda: holds() or not self.is_running())
         assert holds(), f"the drain ended before {what}"

@@ -31,6 +31,8 @@ A prototype tried each of these on Nova 26.2.2, mostly once.
 - **A cordon's only record in Nova is its reason.** No list of services can be lost or be out of date.
 - **Placement's classes and anti-affinity are one mechanism**, stocks that a guest takes from its host. Placement's candidates for one
   instance would not do, since a plan gives a host many.
+- **An instance stays in its availability zone** unless the drain may use no host there. Left to Nova's refusals, one that was tied to its zone
+  took 37 s to rule out two hosts. In a fleet that would stall the drain. Other rules of Nova's scheduler, such as aggregates and traits, are still learned that way.
 - **Boost.Beast and Boost.URL**, not libcurl: the project has them, and a call takes none of the disks' threads.
 
 Rejected: letting the destination finish whenever the source's driver is silent. A driver that is only slow would work on the same records.

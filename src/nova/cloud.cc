@@ -93,8 +93,10 @@ Task<std::string> Cloud::why_migration_failed(std::string uuid) {
     const Json reply =
         co_await session_.call(kNova, "GET", path + "/" + escaped(text_at(action, "request_id")));
     for (const Json& event : reply.at("instanceAction").at("events")) {
-      if (text_at(event, "result") == "Error")
-        co_return fmt::format("{:.200}, in {}", text_at(event, "details"), text_at(event, "event"));
+      if (text_at(event, "result") != "Error") continue;
+      std::string details = plain_ascii(text_at(event, "details"));
+      details.erase(details.find_last_not_of(". ") + 1);
+      co_return fmt::format("{:.200}, in {}", details, text_at(event, "event"));
     }
     break;
   }
@@ -107,7 +109,7 @@ Task<std::map<std::string, ComputeService>> Cloud::services() {
   for (const Json& each : reply.at("services")) {
     services[text_at(each, "host")] = {text_at(each, "id"), text_at(each, "state") == "up",
                                        text_at(each, "status") == "disabled",
-                                       text_at(each, "disabled_reason")};
+                                       text_at(each, "disabled_reason"), text_at(each, "zone")};
   }
   co_return services;
 }

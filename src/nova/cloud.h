@@ -25,6 +25,7 @@ struct ComputeService {
   std::string id;
   bool is_up = false, is_disabled = false;
   std::string reason;  // for which it is disabled
+  std::string zone;
 
   // nova-compute does that while its libvirtd is down, and enables itself afterwards.
   bool is_disabled_by_itself() const { return is_disabled && reason.starts_with("AUTO: "); }

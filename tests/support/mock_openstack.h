@@ -126,6 +126,7 @@ class MockOpenStack {
     for (const auto& [host, each] : services) {
       list.push_back({{"id", host},
                       {"host", host},
+                      {"zone", each.zone},
                       {"state", each.is_up ? "up" : "down"},
                       {"status", each.is_disabled ? "disabled" : "enabled"},
                       {"disabled_reason", each.reason}});

@@ -363,7 +363,7 @@ class Planner {
   const proto::DrainRecord& drain_;
   const bool guests_are_starting_ = cluster_.is_starting_guests();
   Problem problem_;
-  NovaLimits nova_{cluster_};
+  NovaLimits nova_{cluster_, drain_};
   Numbering racks_, hosts_, sources_, groups_, movers_;
   std::vector<Plan::Step> unfit_;
   std::vector<uint64_t> caps_;  // by rack

@@ -1,5 +1,6 @@
 #include "control/nova/limits.h"
 
+#include "control/drain/routes.h"
 #include "control/nova/nova.h"
 #include "ledger/rules/domains.h"
 #include "placement/room.h"
@@ -86,18 +87,43 @@ NovaLimits::Refusal NovaLimits::refusal_of(const proto::GuestRecord& guest,
       may_pass};
 }
 
+const std::string& NovaLimits::zone_of(const std::string& host) const {
+  return value_at(cluster_.nova->capacity.services, cluster_.inventory.listing(host).nova.host())
+      .zone;
+}
+
+// Nova does not say whether an instance is tied to its availability zone. To find that out host by
+// host would stall a drain, so only a drain that may use no host of the zone tries others.
+bool NovaLimits::must_stay_in(const std::string& zone) {
+  if (!drain_.routes().empty()) return false;
+  if (usable_zones_) return usable_zones_->contains(zone);
+  usable_zones_.emplace();
+  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+    if ((drain_.to().empty() || has(drain_.to(), stored.record.rack())) &&
+        !will_be_cordoned(cluster_.records, drain_, host)) {
+      usable_zones_->insert(zone_of(host));
+    }
+  }
+  return usable_zones_->contains(zone);
+}
+
 void NovaLimits::add_to(Problem& problem, const Numbering& hosts, const proto::GuestRecord& guest) {
   if (!ledger::has_driver(guest.definition())) return;
   may_count_twice_ = !cluster_.nova->migrations().empty();
   Problem::Mover& mover = problem.movers.back();
   const NovaMigration* prepared =
       is_prepared_for(guest) ? cluster_.nova->migration_of(guest.definition().name()) : nullptr;
+  const std::string& zone = zone_of(guest.owner());
+  const bool stays_in_zone = must_stay_in(zone);
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
     const std::string& name = hosts.name(host);
     if (prepared != nullptr) {
       if (name != prepared->record.destination()) mover.avoid.push_back(host);
     } else if (!refusal_by(name).reason.empty()) {
       closed_.try_emplace(host, refusal_by(name));
+      mover.avoid.push_back(host);
+    } else if (stays_in_zone && zone_of(name) != zone) {
+      other_zones_[problem.movers.size() - 1].push_back(host);
       mover.avoid.push_back(host);
     }
   }
@@ -165,6 +191,10 @@ NovaLimits::Refusal NovaLimits::why_full(const Problem& problem,
   Names reasons;
   bool may_pass = may_count_twice_;
   for (const int host : hosts) {
+    if (std::ranges::binary_search(value_at(other_zones_, mover), host)) {
+      reasons.insert("is in another availability zone (to try that, give --to only its racks)");
+      continue;
+    }
     const auto closed = closed_.find(host);
     const int stock = room.lacking_stock(mover, host);
     if (stock == kNowhere && closed == closed_.end()) return {};

@@ -9,7 +9,8 @@ namespace gangway::control {
 class NovaLimits {
  public:
   static Task<> fetch(const ClusterView& cluster, std::vector<std::string> guests);  // beforehand
-  explicit NovaLimits(const ClusterView& cluster) : cluster_(cluster) {}
+  NovaLimits(const ClusterView& cluster, const proto::DrainRecord& drain)
+      : cluster_(cluster), drain_(drain) {}
 
   struct Refusal {
     std::string reason;  // empty if there is none
@@ -26,6 +27,8 @@ class NovaLimits {
 
  private:
   const Refusal& refusal_by(const std::string& host);
+  const std::string& zone_of(const std::string& host) const;
+  bool must_stay_in(const std::string& zone);
   bool has_namesake(const std::string& host);
   bool is_prepared_for(const proto::GuestRecord& guest) const;
   int add_resource(placement::Problem& problem, const Numbering& hosts, const std::string& name);
@@ -33,10 +36,14 @@ class NovaLimits {
   Names hosts_of(const std::string& uuid) const;
 
   const ClusterView& cluster_;
+  const proto::DrainRecord& drain_;
+  std::optional<Names> usable_zones_;
   std::map<std::string, Refusal> refusals_;  // by host
   std::map<int, Refusal> closed_;            // the same, by its number in the problem
   bool may_count_twice_ = false;             // a migration that Placement has, or that is ending
   std::optional<Names> with_namesakes_;
+  std::map<int, std::vector<int>>
+      other_zones_;  // by mover: the hosts there, if it must stay in its own
   Numbering stocks_;
   std::vector<std::string> lacks_;  // by stock: what a host has when that is used up
 };

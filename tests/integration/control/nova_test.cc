@@ -248,6 +248,9 @@ TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
     EXPECT_THAT(co_await plan(), testing::Each(HasSubstr("leave the others' host")));
 
     mock_.groups.clear();
+    for (auto& [host, service] : mock_.services) service.zone = host == in_nova(kFirst) ? "b" : "a";
+    EXPECT_THAT(co_await plan(), UnorderedElementsAre(kSecond, kSecond, kSecond));
+    mock_.services[in_nova(kSecond)].zone = "b";
     mock_.services[in_nova(kSecond)].is_disabled = true;
     EXPECT_THAT(co_await plan(), UnorderedElementsAre(kFirst, kFirst, kFirst));
   });

@@ -56,6 +56,7 @@ class CpuLimiter {
   };
 
   void set_limit(std::optional<CpuLimit> limit);
+  bool has_limit() const { return limit_.has_value(); }  // only for the thread that sets it
 
   // Blocks the calling thread while the process is over its limit.
   void wait();

@@ -27,7 +27,8 @@ page::Effort CodecPolicy::choose() const {
 }
 
 void CodecPolicy::on_reply(const Reply& reply) {
-  const bool has_waited = reply.took - reply.worked > kWakingTime + reply.worked / 4;
+  const bool has_waited =
+      reply.lacks_cores && reply.took - reply.worked > kWakingTime + reply.worked / 4;
   const double step = sends_much(reply) && reply.cap_per_core > kMinCapPerCore && has_waited &&
                               reply.queue_delay < kLongQueue
                           ? std::min(reply.idle_share / kWantedIdleShare - 1, kMaxStep)

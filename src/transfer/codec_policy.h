@@ -24,6 +24,7 @@ class CodecPolicy {
     Duration worked;       // the CPU time of the job that made it
     Duration took;         // from when that job was queued until it was done
     Duration queue_delay;  // of earlier replies, for a grant or for the network
+    bool lacks_cores;      // the host has few to spare, or the drain may use only a few
     Time now;
   };
   void on_reply(const Reply& reply);

@@ -17,6 +17,7 @@ constexpr Duration kMaxQueueDelay = 40ms;
 
 // Between healthy hosts a whole offer takes up to 300 ms, with the uplink full.
 constexpr Duration kMaxPullTime = 500ms;
+constexpr Duration kLongestStall = 1700ms;  // three of TCP's timeouts in a row
 constexpr double kCutAfterSlowPull = 0.75;
 constexpr double kNarrowest = 1.0 / 16;  // in offers of the usual size
 
@@ -43,7 +44,13 @@ bool SendWindow::has_room(size_t open_offers, bool urgent) const {
 }
 
 void SendWindow::on_accepted(const Accepted& offer) {
-  if (offer.pull_time > kMaxPullTime) {
+  // One stall makes all offers slow that were open in it. Only later ones show a slow host.
+  const bool is_slow = offer.pull_time > kMaxPullTime;
+  if (!is_slow) excused_ = std::max<size_t>(offer.open_offers, kMinOffers) - kMinOffers;
+  if (is_slow && excused_ > 0 && offer.pull_time < kLongestStall) {
+    --excused_;
+    offers_ = std::max<double>(offers_ - kStep, kMinOffers);
+  } else if (is_slow) {
     offers_ = std::max(offers_ * kCutAfterSlowPull, kNarrowest);
   } else if (offers_ < kMinOffers) {
     offers_ = std::min<double>(offers_ + kNarrowest, kMinOffers);

@@ -41,6 +41,7 @@ class SendWindow {
 
   double cap_bytes_per_second_ = 0;
   size_t most_pages_ = SIZE_MAX;
+  size_t excused_ = 0;                       // slow offers that may yet be put down to one stall
   double offers_ = kMinOffers;               // below the minimum, the offers are smaller instead
   double bytes_per_page_ = kPageSize / 2.0;  // on the wire, of recent offers
 };

@@ -16,6 +16,7 @@ class Codec : public testing::Test {
     double other = 100;
     double all_cores = 8;  // of the host, whose guests take the rest
     double link = 100;
+    bool has_idle_cores = false;
   };
 
   // Sends two thousand pulls, and counts the last thousand by their codec.
@@ -37,6 +38,7 @@ class Codec : public testing::Test {
                         .worked = 2ms,
                         .took = rate == by_cores || limits.link < limits.cap ? 6ms : 2ms,
                         .queue_delay = rate == limits.link / bytes_ ? 40ms : 0ms,
+                        .lacks_cores = !limits.has_idle_cores,
                         .now = now_});
       if (pull >= 1000) ++counts[codec];
     }
@@ -67,6 +69,10 @@ TEST_F(Codec, AnIdleCapAloneCostsNoBytes) {
 
 TEST_F(Codec, AThinLinkKeepsToZstdEvenIfJobsWakeLate) {
   EXPECT_EQ(send({.cores = 8, .cap = 10, .link = 0.5})[kCore], 1000);
+}
+
+TEST_F(Codec, AHostWithIdleCoresKeepsToZstdEvenIfJobsWait) {
+  EXPECT_EQ(send({.cores = 2, .cap = 5, .has_idle_cores = true})[kCore], 1000);
 }
 
 TEST_F(Codec, ALargeHostKeepsToZstdUnderALowCap) {

@@ -41,6 +41,15 @@ TEST(SendWindow, KeepsFewPagesOnOfferWhilePullsAreSlow) {
   EXPECT_EQ(window.pages_in_offer(), 1024);
 }
 
+TEST(SendWindow, StaysWideOnAPathThatStallsNowAndThen) {
+  SendWindow window;
+  window.set_cap(80'000'000'000);
+  const size_t width = settled_width(window, 1000);
+  for (size_t i = 0; i < width; ++i)
+    window.on_accepted({.pages = 1024, .open_offers = width, .pull_time = 700ms});
+  EXPECT_GE(width_of(window), width / 4);
+}
+
 TEST(SendWindow, StaysWithinItsMemory) {
   SendWindow window;
   window.set_cap(3'000'000'000);

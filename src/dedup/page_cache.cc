@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/memory_limit.h"
 #include "page/compression.h"
 
 namespace gangway::dedup {
@@ -12,6 +13,8 @@ using vault::kBlockSize;
 
 // The share of the limit that the cache aims to stay under. The rest absorbs a disk's hiccups.
 constexpr double kSpillFrom = 0.9;
+// Its job queues behind those of all arriving frames, so one frame at a time would not keep up.
+constexpr size_t kSpilledAtOnce = 8 * kMiB;
 constexpr Duration kLookEvery = 100ms;    // at the limit, and at cordons
 constexpr Duration kKeepIdleMemory = 2s;  // after the last frame
 
@@ -139,13 +142,25 @@ Task<> PageCache::give_back_idle_memory() {
 
 Task<> PageCache::spill_oldest() {
   co_await writer_->log()->wait_for_capacity();
-  const Entry& oldest = in_memory_.front();
-  const vault::Frame frame = co_await compute().run([&] { return frame_of(oldest); });
+  std::vector<const Entry*> oldest;
+  for (size_t bytes = 0; const Entry& entry : in_memory_) {
+    // A patch's base must have its place already.
+    if (!oldest.empty() && entry.label.kind == vault::Kind::kPatches) break;
+    oldest.push_back(&entry);
+    bytes += entry.packed.bytes.size();
+    if (bytes >= queue_limit(kSpilledAtOnce)) break;
+  }
+  std::vector<vault::Frame> frames;
+  co_await compute().run([&] {
+    for (const Entry* entry : oldest) frames.push_back(frame_of(*entry));
+  });
   if (stopped_) co_return;
-  const size_t bytes = oldest.packed.bytes.size();
-  spilled_.push_back(writer_->append(frame));
-  in_memory_.pop_front();
-  account(-static_cast<int64_t>(bytes));
+  for (vault::Frame& frame : frames) {
+    const size_t bytes = in_memory_.front().packed.bytes.size();
+    spilled_.push_back(writer_->append(std::move(frame)));
+    in_memory_.pop_front();
+    account(-static_cast<int64_t>(bytes));
+  }
 }
 
 // In the log a patch names its base's real place, so that the log can be read without this cache.

@@ -6,7 +6,7 @@ SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaig
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
-END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab tests/nova/test_driver.py
+END_TO_END := tests/nova tests/kvm tests/checker tests/defects tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each so many cores, if it can have 3 GiB.
 labs = $(shell awk -v most=$$(($$(nproc) / $1)) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
          if (labs > most) labs = most; print labs ? labs : 1 }' /proc/meminfo)

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import needs_root, scenario, vms, wait_for
+from virt import cluster, linux
 
 
 def stage(lab, hosts=(2, 4)):
@@ -33,6 +34,19 @@ def drained(lab):
     report = lab.audit()
     assert (report["moves"]["committed"], report["moves"]["rebooted"]) == (4, 0)
     return lab.layout.load_drain_reports()[-1]["drain"]
+
+
+@pytest.mark.long
+@needs_root
+def test_a_domain_is_staged_with_no_job_and_its_drain_uses_those_pages(lab):
+    document = cluster(linux("tiny", "tiny", "32MiB"))
+    document["libvirt"]["ownership"] = True
+    lab.up(document)
+    staged = lab.stage("r01")["staged"]["pages"]["crossed"]
+    assert [line["event"] for line in lab.log("tiny-0001")] == ["start"]
+    lab.drain("r01")
+    assert lab.audit()["moves"]["committed"] == 1
+    assert lab.layout.load_drain_reports()[-1]["drain"]["pages"]["found_on_host"] > staged / 2
 
 
 def live_hosts(lab):

@@ -178,21 +178,23 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   for (Machine& machine : world().machines) machine.vault_capacity.reset();
 }
 
+void crowd_a_link_within(Duration latest) {
+  world().after(world().between(0s, latest), nullptr, [] {
+    machine_named("r1a").link_is_crowded_until = now() + world().between(5s, 40s);
+    note("a stream stood still on a crowded link");
+  });
+}
+
 // Pauses a drain, and perhaps cancels it, while nothing fails. Returns whether it emptied its rack.
 bool steer_drain(const api::DrainRequest& request, bool is_slow, bool cancel) {
   const Time began = now();
+  if (world().stages && is_slow && world().one_in(2)) crowd_a_link_within(1500ms);
   stage_if_asked(request.places(0), request.cap_bits_per_second());
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
       [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
   world().run_until([&] { return !drain->id().empty(); }, kMaxRecovery);
-  if (is_slow && world().one_in(3)) {
-    const Duration latest = world().one_in(2) ? Duration(100ms) : Duration(1s);
-    world().after(world().between(0s, latest), nullptr, [] {
-      machine_named("r1a").link_is_crowded_until = now() + world().between(5s, 40s);
-      note("a stream stood still on a crowded link");
-    });
-  }
+  if (is_slow && world().one_in(3)) crowd_a_link_within(world().one_in(2) ? 100ms : 1000ms);
   if (!cancel || world().one_in(2)) pause_now_and_then(*drain, *done);
   if (cancel && !world().run_until([&] { return *done; }, world().between(50ms, 1500ms))) {
     steer(*drain, api::UpdateDrain::CANCEL);

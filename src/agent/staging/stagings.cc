@@ -86,11 +86,16 @@ Task<proto::Done> Stagings::receive(proto::BeginStage request, net::ConnectionPt
 
   const auto pass = std::make_shared<DestinationPass>(session, dedup_.staging_disk(), guest,
                                                       request.pages(), source);
+  // Each pass takes memory, so a source must not be able to open many.
+  if (const auto earlier = std::exchange(sources_[guest.guest()], source))
+    earlier->close("a later pass has begun");
   source->expect_congestion();
+  source->set_patient(true);  // pages that are on their way would have to cross again
   source->state<std::weak_ptr<DestinationPass>>() = pass;
   source->state<transfer::OfferTaker>() = std::bind_front(&DestinationPass::accept, pass);
-  spawn("watching a staging's source", [source, pass]() -> Task<> {
+  spawn("watching a staging's source", [this, source, pass]() -> Task<> {
     co_await source->watch();
+    std::erase_if(sources_, [&](const auto& entry) { return entry.second == source; });
     pass->stop();
     co_await try_await(pass->sync());  // of a pass that was cut short
   });

@@ -33,6 +33,7 @@ class Stagings {
   LocalGuests& guests_;
   std::list<std::shared_ptr<SourcePass>> passes_;  // as they were ordered
   CondVar pass_ended_;
+  std::map<std::string, net::ConnectionPtr> sources_;  // of the passes to this host, by guest
 };
 
 }  // namespace gangway::agent

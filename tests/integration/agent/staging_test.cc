@@ -174,6 +174,23 @@ TEST_F(Staging, IsRefusedFromAHostThatTheLedgerDoesNotName) {
               testing::ThrowsMessage<Error>(HasSubstr("no such staging from a2")));
 }
 
+TEST_F(Staging, TakesOnePassOverAGuestAtATime) {
+  const ScriptedGuest& guest = cluster_.boot("a1", kContent);
+  stage(guest, "b1");
+  net::Network& source = cluster_.add_bare_host("a2");
+  cluster_.ledger.staged.at(guest.name).set_source("a2");
+  proto::BeginStage begin;
+  begin.set_gang(cluster_.gang.id());
+  begin.set_guest(guest.name);
+  std::array<net::ConnectionPtr, 2> passes;
+  for (net::ConnectionPtr& pass : passes) {
+    pass = result_of(source.dial("b1", cluster_.ledger.hosts.at("b1").address()));
+    result_of(pass->call<proto::Done>(begin));
+  }
+  run_until([&] { return !passes[0]->is_open(); });
+  EXPECT_TRUE(passes[1]->is_open());
+}
+
 TEST(StillPages, LeavesOutWhatChangesBetweenItsLooksAndWhatIsKnownToBeHot) {
   struct Process : guest::InertVmm {
     MutableBytes bytes() const override { return content.span(); }

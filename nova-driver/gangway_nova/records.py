@@ -10,6 +10,7 @@ from nova import context as contexts
 from nova import exception, objects
 from nova.compute import task_states
 from nova.compute.manager import ComputeManager
+from nova.scheduler.utils import resources_from_flavor
 from nova.virt import block_device
 from nova.volume import cinder
 
@@ -74,7 +75,7 @@ class Records:
             node = self._migration.dest_node if has_moved else instance.node
             self._bind_ports(instance, home)
             self._attach_volumes(instance, home)
-            self._allocate(home, node)
+            self._allocate(instance, home, node)
             self._place(instance, home, node)
         self._close(status)
 
@@ -115,7 +116,7 @@ class Records:
             for spare in ours - {mapping.attachment_id} if at_home else ():
                 volumes.attachment_delete(context, spare)
 
-    def _allocate(self, home: str, node: str) -> None:
+    def _allocate(self, instance: objects.Instance, home: str, node: str) -> None:
         """The migration holds the source's share, and the instance the destination's."""
         context, placement, migration = self._context, self._placement, self._migration
 
@@ -123,12 +124,17 @@ class Records:
             return objects.ComputeNode.get_by_host_and_nodename(context, host, node).uuid
 
         held = placement.get_allocs_for_consumer(context, migration.uuid)
-        if not held["allocations"]:
-            return
         own = placement.get_allocs_for_consumer(context, self._uuid)
         wanted = held["allocations"]
-        if home != migration.source_compute:
-            # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
+        # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
+        if not wanted:
+            has = {kind for share in own["allocations"].values() for kind in share["resources"]}
+            if "MEMORY_MB" in has:
+                return
+            needs = resources_from_flavor(instance, instance.flavor)
+            lost = {kind: amount for kind, amount in needs.items() if amount and kind not in has}
+            wanted = own["allocations"] | {provider(home, node): {"resources": lost}}
+        elif home != migration.source_compute:
             root = provider(home, node)
             tree = {each["uuid"] for each in placement.get_providers_in_tree(context, root)}
             source = provider(migration.source_compute, migration.source_node)
@@ -137,9 +143,12 @@ class Records:
             wanted = kept | {root: wanted[source]}
         shares = {uuid: {"resources": share["resources"]} for uuid, share in wanted.items()}
         change = {"allocations": shares, "consumer_generation": own.get("consumer_generation")}
-        release = held | {"allocations": {}}
-        # In one step, since the source may have no room for its share twice.
-        both = {self._uuid: held | change, migration.uuid: release}
+        change |= {"project_id": instance.project_id, "user_id": instance.user_id}
+        both = {self._uuid: change}
+        if held[
+            "allocations"
+        ]:  # in one step, since the source may have no room for its share twice
+            both[migration.uuid] = held | {"allocations": {}}
         reply = placement.post("/allocations", both, version="1.28")
         if not reply:
             raise exception.AllocationUpdateFailed(consumer_uuid=self._uuid, error=reply.text)

@@ -166,7 +166,10 @@ void Incoming::expect_pause() {
 void Incoming::load_device_state(std::string_view state) {
   auto parsed = parse<proto::DomainState>(state);
   std::string cookie = checked_cookie(parsed.cookie());
-  if (disks_) disks_->check_unchanged();
+  // QEMU does not touch the disks as it loads.
+  auto are_same_disks = run_detached([disks = disks_] {
+    if (disks) disks->check_unchanged();
+  });
   std::unique_lock lock(mutex_);
   const std::shared_ptr<DestinationJob> job = job_;
   lock.unlock();
@@ -183,6 +186,7 @@ void Incoming::load_device_state(std::string_view state) {
     throw;
   }
   throw_if_refused(uuid_);
+  are_same_disks.get();
   if (!tpm_.empty()) sync_tree(tpm_);  // from the handover on, this host keeps the domain
 }
 

@@ -7,14 +7,12 @@
 
 namespace gangway::libvirt {
 
-std::string without_line(std::string xml, std::string_view element) {
-  const size_t begin = xml.find(element);
+// The balloon's size may change at any time, and travels in the device state.
+std::string hardware_of(std::string xml) {
+  const size_t begin = xml.find("<currentMemory");
   if (begin != std::string::npos) xml.erase(begin, xml.find('\n', begin) - begin);
   return xml;
 }
-
-// The balloon's size may change at any time, and travels in the device state.
-std::string hardware_of(const std::string& xml) { return without_line(xml, "<currentMemory"); }
 
 // These machines have few devices, or do not describe them. Their state is 18 KB or more, and any
 // other's 76 KB or more.

@@ -5,8 +5,7 @@
 
 namespace gangway::libvirt {
 
-std::string without_line(std::string xml, std::string_view element);
-std::string hardware_of(const std::string& xml);  // all that must not change during a move
-bool has_small_state(const std::string& xml);     // as for StateSaver::read_ahead()
+std::string hardware_of(std::string xml);      // all that must not change during a move
+bool has_small_state(const std::string& xml);  // as for StateSaver::read_ahead()
 
 }  // namespace gangway::libvirt

@@ -82,14 +82,13 @@ std::string Outgoing::begin() {
   return offer.SerializeAsString();
 }
 
-// QEMU 8.1 and later would wait for the destination's leave to stop the guest, if both could.
 void Outgoing::accept(std::string_view answer) {
   proto::DomainAnswer parsed;
   if (!parsed.ParseFromArray(answer.data(), answer.size())) {
     throw Error(Error::kCorrupt, "the destination's answer is garbled");
   }
   disks_.check_copies(parsed);
-  prepared_cookie_ = checked_cookie(without_line(parsed.cookie(), "<cap name='switchover-ack'"));
+  prepared_cookie_ = checked_cookie(parsed.cookie());
 }
 
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.

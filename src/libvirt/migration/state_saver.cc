@@ -11,7 +11,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr Duration kDowntimeLimit = 1ms;     // the least that libvirt takes
+constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
+constexpr Duration kRest = 10ms;
 constexpr uint64_t kBytesOfZeroPage = 9;     // in the stream
 constexpr uint64_t kPagesInDowntime = 1024;  // with fewer left, QEMU may stop the guest
 // QEMU can be 2.5 times this far ahead of what has been read. That must be less than its devices
@@ -144,6 +145,7 @@ std::optional<Time> StateSaver::catch_up(Time deadline) {
     is_suspended_ = true;
     changed_.notify_all();
   });
+  changed_.notify_all();
   changed_.wait(lock,
                 [&] { return is_suspended_ || progress_.has_stopped || progress_.has_ended; });
   return seen.last_running;
@@ -163,9 +165,11 @@ void StateSaver::read_to_end() {
     for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
       filter_.feed(bytes);
       publish_progress(/*has_ended=*/false);
+      if (filter_.stage() == Stage::kRunning && filter_.is_idle()) let_qemu_rest();
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {
         hold_qemu();
         written_when_released = socket_->bytes_written();
+        socket_->widen();
         if (filter_.is_of_old_machine()) answer_once_saved(job_, socket_);
       }
       if (written_when_released && !was_held_)
@@ -180,6 +184,12 @@ void StateSaver::read_to_end() {
     throw;
   }
   publish_progress(/*has_ended=*/true);
+}
+
+// A QEMU that waits for our stop goes round as fast as it is read, and tells libvirtd each time.
+void StateSaver::let_qemu_rest() {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kRest, [&] { return suspending_.valid() || is_released_; });
 }
 
 void StateSaver::hold_qemu() {

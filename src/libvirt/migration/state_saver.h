@@ -13,6 +13,8 @@ namespace gangway::libvirt {
 //
 // QEMU cannot be told to skip the guest's RAM, and stops the guest once it has sent nearly all of
 // it. But it waits while nobody reads. So this chooses the time of the pause by when it reads.
+// Where both ends have `switchover-ack`, QEMU waits for a leave that never comes, and the guest
+// stops only when this suspends it. Otherwise it may stop while a slow round is being sent.
 //
 // A paused QEMU still serves its channels, and so changes both memory and devices, before it saves
 // them and after. But it has its main lock from the stream's last section of RAM until it has
@@ -71,6 +73,7 @@ class StateSaver {
 
   void read_first_round(bool is_suspended);
   void read_to_end();
+  void let_qemu_rest();
   void hold_qemu();
   void publish_progress(bool has_ended);
   Error explain(const Error& error);

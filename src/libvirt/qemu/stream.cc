@@ -270,6 +270,9 @@ bool StreamFilter::read_footer(Cursor& in, uint64_t id) const {
 
 bool StreamFilter::read_end_of_section(Cursor& in) {
   if (!read_footer(in, ram_section_.value_or(0))) return false;
+  is_idle_ = !std::exchange(section_has_pages_, false) && stage_ == Stage::kRunning &&
+             pages_left_in_first_round() == 0;
+  has_caught_up_ |= is_idle_;
   if (stage_ == Stage::kHeader) {
     header_ += in.record();
     stage_ = Stage::kRunning;
@@ -305,6 +308,8 @@ void StreamFilter::count_page(uint64_t page) {
   }
   next_page_ = page + 1;
   ++pages_in_round_;
+  section_has_pages_ = true;
+  is_idle_ = false;
 }
 
 uint64_t StreamFilter::pages_left_in_first_round() const {

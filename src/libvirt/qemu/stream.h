@@ -57,6 +57,7 @@ class StreamFilter {
   uint64_t pages_left_in_first_round() const;
   // In kRunning: whether QEMU's rounds have become short, or no longer shrink.
   bool has_caught_up() const { return has_caught_up_; }
+  bool is_idle() const { return is_idle_; }  // it has just found nothing to send
 
   // At the end of the stream. Both throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
@@ -106,6 +107,8 @@ class StreamFilter {
   uint64_t pages_in_round_ = 0;
   std::optional<uint64_t> pages_in_last_round_;
   bool has_caught_up_ = false;
+  bool section_has_pages_ = false;
+  bool is_idle_ = false;
 
   std::string header_;  // all that is kept of the stream until its first page
   bool announces_switchover_ = false;

@@ -93,21 +93,30 @@ size_t StreamSocket::max_bytes_ahead() const {
 }
 
 // A Unix socket's capacity is set at the end that writes.
-void StreamSocket::narrow(const guest::Process& qemu, size_t bytes) {
-  const std::string address = address_of(listener_, ::getsockname);
+bool StreamSocket::set_capacity(int descriptor_in_qemu, size_t bytes) const {
   const int half = static_cast<int>(bytes / 2);  // the kernel doubles it
-  bool is_narrowed = false;
-  guest::procfs::visit_descriptors(
-      qemu.pid(), [&](const std::string& path, const struct statx& status) {
-        if (!S_ISSOCK(status.stx_mode) || !is_unix_socket(path)) return;
-        const int number = std::stoi(Path(path).filename());
-        const File socket(static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.pidfd(), number, 0)));
-        if (!socket || address_of(socket, ::getpeername) != address) return;
-        is_narrowed |=
-            ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_SNDBUF, &half, sizeof half) == 0;
-      });
-  if (!is_narrowed) throw Error(Error::kFailed, "QEMU's end of its migration stream was not found");
+  const File socket(
+      static_cast<int>(::syscall(SYS_pidfd_getfd, qemu_->pidfd(), descriptor_in_qemu, 0)));
+  return socket && address_of(socket, ::getpeername) == address_of(listener_, ::getsockname) &&
+         ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_SNDBUF, &half, sizeof half) == 0;
+}
+
+void StreamSocket::narrow(const guest::Process& qemu, size_t bytes) {
+  qemu_ = qemu;
+  guest::procfs::visit_descriptors(qemu.pid(),
+                                   [&](const std::string& path, const struct statx& status) {
+                                     if (!S_ISSOCK(status.stx_mode) || !is_unix_socket(path))
+                                       return;
+                                     const int number = std::stoi(Path(path).filename());
+                                     if (set_capacity(number, bytes)) descriptor_in_qemu_ = number;
+                                   });
+  if (descriptor_in_qemu_ < 0)
+    throw Error(Error::kFailed, "QEMU's end of its migration stream was not found");
   buffer_.resize(bytes);
+}
+
+void StreamSocket::widen() {
+  if (qemu_ && set_capacity(descriptor_in_qemu_, kMiB)) buffer_.resize(kBufferBytes);
 }
 
 uint64_t StreamSocket::bytes_written() const {

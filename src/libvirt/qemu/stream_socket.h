@@ -23,16 +23,21 @@ class StreamSocket {
   size_t max_bytes_ahead() const;
   // Makes that about 2.5 times `bytes` from now on, at some cost in speed.
   void narrow(const guest::Process& qemu, size_t bytes);
+  void widen();                    // undoes that, if it can
   uint64_t bytes_written() const;  // by QEMU so far, whether or not they have been read
 
   // Makes QEMU's migration fail, unless it has ended, and ends the calls above.
   void shut_down();
 
  private:
+  bool set_capacity(int descriptor_in_qemu, size_t bytes) const;
+
   const File directory_;
   const File listener_;
   std::string buffer_;
   uint64_t bytes_read_ = 0;
+  std::optional<guest::Process> qemu_;  // once it is narrow
+  int descriptor_in_qemu_ = -1;
   std::mutex mutex_;  // for setting the next
   File connection_;
 };

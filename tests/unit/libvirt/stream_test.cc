@@ -141,5 +141,17 @@ TEST(StreamFilter, FollowsQemusRounds) {
   }
 }
 
+TEST(StreamFilter, AnEmptySectionAfterTheFirstRoundShowsThatQemuIsIdle) {
+  StreamFilter filter(QemuStream::kMemoryBytes);
+  filter.feed(running().part().page("pc.ram", 0, 'a').close().part().close().bytes);
+  EXPECT_FALSE(filter.is_idle() || filter.has_caught_up());
+  filter.feed(QemuStream().part().page("pc.bios", 1, 'b').close().bytes);
+  EXPECT_FALSE(filter.is_idle() || filter.has_caught_up());
+  filter.feed(QemuStream().part().close().bytes);
+  EXPECT_TRUE(filter.is_idle() && filter.has_caught_up());
+  filter.feed(QemuStream().part().page("pc.ram", 0, 'c').bytes);
+  EXPECT_FALSE(filter.is_idle());
+}
+
 }  // namespace
 }  // namespace gangway::libvirt

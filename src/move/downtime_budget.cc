@@ -40,7 +40,8 @@ Duration DowntimeBudget::final_allowance() const {
 }
 
 Time DowntimeBudget::cancel_at(Time paused_at) const {
-  return abort_at(paused_at) - handover_reserve();
+  return abort_at(paused_at) -
+         std::min(handover_reserve() + starting_, scaled(limit_, kMaxHandover));
 }
 
 Time DowntimeBudget::abort_at(Time paused_at) const { return paused_at + available(); }

@@ -18,6 +18,8 @@ class DowntimeBudget {
   // A quiet stop is part of the pause that follows it.
   void charge_quiet_stop(Duration stop) { quiet_stops_ += stop; }
   Duration quiet_stops() const { return quiet_stops_; }
+  // What the destination's hypervisor adds to the handover, as it loads and resumes the guest.
+  void expect_start(Duration time) { starting_ = time; }
   // How long the handover is expected to take: mostly one transaction of the store.
   void expect_handover(Duration handover) { handover_ = handover; }
   bool handover_fits() const;
@@ -43,6 +45,7 @@ class DowntimeBudget {
 
   const Duration limit_;
   Duration quiet_stops_{};
+  Duration starting_{};
   Duration handover_{};
   Duration devices_{};
   double trust_ = 1;  // in the prediction of the final pages' time

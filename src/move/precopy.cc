@@ -58,6 +58,7 @@ Task<> Precopy::begin(const proto::MoveOrder& order) {
     co_await guest::spot_check(guest_, kMaxOutdatedShare);
     const auto zeros = co_await compute().run([&] { return guest_.zero_chunks(); });
     request.set_zero_chunks(transfer::write_bitmap(zeros));
+    pages_with_content_ = (guest_.chunks() - zeros.size()) * page::DigestTable::kPagesInChunk;
   });
   co_await both.join();
   request.set_offer(std::move(offer));
@@ -117,6 +118,7 @@ Task<> Precopy::send_cold_pages() {
   co_await go_round([&](PageNumber page) { return !guest_.tracker().is_hot(page); });
   co_await beginning_->call.join();
   preparer_.check_ahead();
+  preparer_.include_destination();
   tell_progress(pages_.count_due(), /*bulk_done=*/true);
   co_await pages_.all_accepted();
   parts_.stats.set_rounds(1);
@@ -232,7 +234,6 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
 Task<bool> Precopy::approach_pause(bool may_try_again) {
   GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
   spdlog::debug("converged: {}", label_);
-  bool has_used_prepaid = false;
   bool was_overdue = false;
   // The hypervisor may stop the guest by itself during a round, which other hosts can hold up.
   const auto end_pause_if_overdue = [&]() -> Task<Duration> {
@@ -244,12 +245,12 @@ Task<bool> Precopy::approach_pause(bool may_try_again) {
   };
   while (!co_await departing_.approach_pause(now() + kApproachInterval)) {
     co_await renew_throttle();
-    const auto round = [&]() -> Task<> { co_await send_round(); };
+    const auto round = [&]() -> Task<> { co_await prepay_for_pause((co_await send_round()).left); };
     co_await with_periodic(round(), end_pause_if_overdue);
     if (was_overdue) co_return false;
-    has_used_prepaid = true;
   }
-  if (has_used_prepaid && pages_.time_at_cap(kPagesPrepaidInPause) <= kMaxPrepaidInPause) {
+  if (guest_.definition().has_libvirt() &&
+      pages_.time_at_cap(kPagesPrepaidInPause) <= kMaxPrepaidInPause) {
     // This grant comes while the guest is scanned, and spares each message of the pause its own.
     set_urgency(AskGrant::PAUSED);
     co_await parts_.pacer.prepay(kPagesPrepaidInPause * kPageSize, now());
@@ -279,6 +280,13 @@ Task<Duration> Precopy::poll_guest() {
   const size_t left = pages_.count_due();
   tell_progress(left, /*bulk_done=*/false);
   if (has_begun_ && policy_.should_check_ahead(guest_.pages() - left, left, now() - began_)) {
+    preparer_.check_ahead();
+    preparer_.include_destination();
+  }
+  const size_t offered = std::min<size_t>(pages_.counts().offered(), pages_with_content_);
+  if (has_begun_ && guest_.definition().has_libvirt() &&
+      PrecopyPolicy::should_begin_own_pass(offered, std::min(left, pages_with_content_ - offered),
+                                           now() - began_)) {
     preparer_.check_ahead();
   }
   const guest::PageTracker& tracker = guest_.tracker();

@@ -75,6 +75,7 @@ class Precopy {
   const Time began_ = now();
   PrecopyPolicy policy_;
   Preparer preparer_;
+  size_t pages_with_content_ = 0;  // at most, as the move began
   Time round_ended_at_ = now();
   const std::shared_ptr<Beginning> beginning_ = std::make_shared<Beginning>();
   bool awaits_destination_ = false;

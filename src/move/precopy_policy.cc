@@ -10,6 +10,10 @@ namespace {
 // A check of all memory at an ordinary priority, on hosts that are busy: a start, and then a rate.
 constexpr Duration kCheckStartTime = 250ms;
 constexpr double kCheckBytesPerSecond = 2e9;
+// QEMU's own pass over a domain's memory, on one thread, with the steps that lead to it. It is not
+// slowed by zero pages (journal/cost-of-a-move.md).
+constexpr Duration kOwnPassStartTime = 500ms;
+constexpr double kOwnPassBytesPerSecond = 0.6e9;
 
 constexpr size_t kPagesInSmallOffer = 16;    // fewer are no faster, whatever the cap
 constexpr size_t kPagesInWindow = 1024;      // about as many as travel together
@@ -53,6 +57,12 @@ constexpr Duration kMaxBackOff = 1s;
 bool PrecopyPolicy::should_check_ahead(size_t pages_sent, size_t pages_left,
                                        Duration elapsed) const {
   return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= check_seconds();
+}
+
+bool PrecopyPolicy::should_begin_own_pass(size_t pages_sent, size_t pages_left, Duration elapsed) {
+  const double needed = to_seconds(kOwnPassStartTime) +
+                        (pages_sent + pages_left) * kPageSize / kOwnPassBytesPerSecond;
+  return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= needed;
 }
 
 double PrecopyPolicy::check_seconds() const {

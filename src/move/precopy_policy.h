@@ -19,6 +19,9 @@ class PrecopyPolicy {
   // During the first pass: whether to check all memory now, so that both end at about the same
   // time.
   bool should_check_ahead(size_t pages_sent, size_t pages_left, Duration elapsed) const;
+  // The same for the source of a domain, whose hypervisor makes a pass of its own. These counts
+  // leave out zero pages.
+  static bool should_begin_own_pass(size_t pages_sent, size_t pages_left, Duration elapsed);
   // Before each round: whether it leaves out the hot pages, of all that are due. They would only be
   // written again while the others are sent.
   bool should_skip_hot_pages(size_t due, size_t hot);

@@ -19,6 +19,11 @@ void Preparer::check_ahead() {
   if (!has_begun_) start(Pass::kCheckOnly);
 }
 
+void Preparer::include_destination() {
+  includes_destination_ = true;
+  changed_.notify();
+}
+
 void Preparer::refresh() {
   if (!running_ && now() + kReadyFor / 2 >= ready_until_) start(Pass::kFinal);
 }
@@ -86,6 +91,7 @@ Task<> Preparer::prepare_source() {
 }
 
 Task<> Preparer::prepare_destination(Pass pass) {
+  co_await changed_.until([&] { return includes_destination_; });
   proto::Prepare request;
   request.set_check_only(pass == Pass::kCheckOnly);
   const auto prepared = co_await destination_.call<proto::Prepared>(request, 10min);
@@ -108,6 +114,7 @@ Task<bool> Preparer::wait_for_quiet_stop() {
 
 Task<> Preparer::finish() {
   verifier_.set_cancelled(true);
+  include_destination();
   co_await wait_for_pass(Time::max());
   verifier_.set_cancelled(false);
 }

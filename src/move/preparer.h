@@ -23,6 +23,9 @@ class Preparer {
 
   // Starts the first pass, which reads all memory. Only the first call does anything.
   void check_ahead();
+  // The destination's part of that pass waits for this. It protects the memory there, after which
+  // each page that arrives costs a fault, splits a huge page, and is read once more.
+  void include_destination();
   // Starts a pass towards is_ready(), unless one is running or the last is recent.
   void refresh();
   void start_over() { ready_until_ = {}; }  // after a cancelled switchover
@@ -62,6 +65,7 @@ class Preparer {
   enum class Quiet { kWanted, kUnderWay, kDone, kFailed };
   Quiet quiet_ = Quiet::kWanted;
   bool has_begun_ = false;
+  bool includes_destination_ = false;
   bool has_checked_ = false;  // the first check also finds what was written before the move
   bool running_ = false;
   int slow_handovers_ = 0;

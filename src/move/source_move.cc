@@ -22,6 +22,8 @@ constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 // In place of kAbortPatience. A move is redirected because its destination is slow.
 constexpr Duration kRedirectPatience = 1min;
 constexpr Duration kBetweenResumes = 1s;
+// Loading, Finish and the resume take 30 ms on an idle host, and 50 ms on a busy one.
+constexpr Duration kStartOfDomain = 40ms;
 
 }  // namespace
 
@@ -61,6 +63,7 @@ Task<> SourceMove::open() {
   stats_.set_max_pause_us(max_pause.count());
   opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_, directory_);
   opened_->budget.charge_quiet_stop(earlier_stops_);
+  if (guest_->definition().has_libvirt()) opened_->budget.expect_start(kStartOfDomain);
   core_transfers_ = host_.sent_log.open_move(order_);
   spdlog::debug("opened: {}", label_);
   advance(phase_, Phase::kOpening, Phase::kPrecopy);

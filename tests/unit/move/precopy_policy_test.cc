@@ -196,6 +196,12 @@ TEST(PrecopyPolicy, ChecksAheadTowardsTheEndOfTheFirstPass) {
   EXPECT_TRUE(make_policy().should_check_ahead(1'900'000, 100'000, 38s));
 }
 
+TEST(PrecopyPolicy, BeginsQemusPassInTimeToEndWithTheFirst) {
+  EXPECT_FALSE(PrecopyPolicy::should_begin_own_pass(0, 1'500'000, 1s));
+  EXPECT_FALSE(PrecopyPolicy::should_begin_own_pass(1'000'000, 500'000, 40s));
+  EXPECT_TRUE(PrecopyPolicy::should_begin_own_pass(1'250'000, 250'000, 50s));
+}
+
 TEST(PrecopyPolicy, PartsGuestsWhosePausesMadeEachOtherLate) {
   std::set<Time> pauses;
   for (const uint64_t seed : {11, 12}) {
@@ -214,6 +220,7 @@ TEST(DowntimeBudget, ItsPartsAddUpToLessThanTheLimit) {
       DowntimeBudget budget(kMaxPause);
       budget.charge_quiet_stop(quiet);
       budget.expect_handover(handover);
+      budget.expect_start(quiet);
       const Time paused = Time() + 1h;
       EXPECT_GT(budget.final_allowance(), 0s);
       EXPECT_LT(paused + budget.final_allowance(), budget.cancel_at(paused));

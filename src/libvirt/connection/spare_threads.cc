@@ -1,6 +1,7 @@
 #include "libvirt/connection/spare_threads.h"
 
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 #include <map>
@@ -17,14 +18,23 @@ namespace {
 
 constexpr Duration kIdleThreadLife = 5s;
 
+// What a new thread would inherit from the caller: its nice value and its mount namespace.
+using Kind = std::pair<int, ino_t>;
+
+Kind kind_of_this_thread() {
+  struct stat mounts{};
+  ::stat("/proc/thread-self/ns/mnt", &mounts);
+  return {::getpriority(PRIO_PROCESS, 0), mounts.st_ino};
+}
+
 struct Mailbox {
   std::condition_variable changed;
   std::function<void()> work;
 };
 
 struct IdleThreads {
-  std::mutex mutex;                                              // for the mailboxes too
-  std::map<int, std::vector<std::shared_ptr<Mailbox>>> by_nice;  // the latest last
+  std::mutex mutex;                                               // for the mailboxes too
+  std::map<Kind, std::vector<std::shared_ptr<Mailbox>>> by_kind;  // the latest last
 };
 
 IdleThreads& idle() {
@@ -32,14 +42,14 @@ IdleThreads& idle() {
   return *threads;
 }
 
-void serve(int nice, std::function<void()> work) {
+void serve(Kind kind, std::function<void()> work) {
   const auto mailbox = std::make_shared<Mailbox>();
   while (work) {
     std::exchange(work, nullptr)();
     std::unique_lock lock(idle().mutex);
-    idle().by_nice[nice].push_back(mailbox);
+    idle().by_kind[kind].push_back(mailbox);
     if (!mailbox->changed.wait_for(lock, kIdleThreadLife, [&] { return !!mailbox->work; }))
-      std::erase(idle().by_nice[nice], mailbox);
+      std::erase(idle().by_kind[kind], mailbox);
     work = std::exchange(mailbox->work, nullptr);
   }
 }
@@ -47,12 +57,12 @@ void serve(int nice, std::function<void()> work) {
 }  // namespace
 
 void start_on_spare_thread(std::function<void()> work) {
-  const int nice = ::getpriority(PRIO_PROCESS, 0);  // on Linux, the calling thread's
+  const Kind kind = kind_of_this_thread();
   std::unique_lock lock(idle().mutex);
-  auto& waiting = idle().by_nice[nice];
+  auto& waiting = idle().by_kind[kind];
   if (waiting.empty()) {
     lock.unlock();
-    return std::thread(serve, nice, std::move(work)).detach();
+    return std::thread(serve, kind, std::move(work)).detach();
   }
   const std::shared_ptr<Mailbox> mailbox = std::move(waiting.back());
   waiting.pop_back();

@@ -37,7 +37,8 @@ class Precopy {
   // If it returns true, the guest's pause counts from then on. With `may_try_again`, it returns
   // false if the guest stopped during a round that was too slow, and runs again.
   Task<bool> approach_pause(bool may_try_again);
-  bool awaits_destination() const { return awaits_destination_; }  // in begin()
+  bool awaits_destination() const { return awaits_destination_; }    // in begin()
+  Task<bool> await_idle_cores(const std::optional<Error>& failure);  // at both ends, for a while
   void after_cancellation();  // of the switchover; converge() may follow again
   void end_turns() {
     turn_.reset();

@@ -183,12 +183,13 @@ Task<> SourceMove::send_pages_and_root() {
   co_await precopy_->begin(order_);
   co_await precopy_->send_first_round();
   for (;;) {
-    if (const auto why_not = co_await precopy_->converge()) throw fail(MoveRecord::PAUSE, *why_not);
-    // A domain's second stop in vain ends its move, so that its last can wait for calm hosts.
     const int cancelled = stats_.cancelled_pause_us_size();
-    const bool may_cancel = guest_->definition().has_libvirt()
-                                ? cancelled == 0 && order_.stops_in_vain() == 0
-                                : cancelled < kMaxCancellations;
+    const bool is_domain = guest_->definition().has_libvirt();
+    const bool may_cancel = cancelled + order_.stops_in_vain() + is_domain < kMaxCancellations;
+    // A domain has only one stop left. If this move aborts, the next gets its hosts to itself.
+    if (is_domain && cancelled > 0 && !may_cancel && !co_await precopy_->await_idle_cores(failure_))
+      throw fail(MoveRecord::PAUSE, overrun());
+    if (const auto why_not = co_await precopy_->converge()) throw fail(MoveRecord::PAUSE, *why_not);
     const bool worth_keeping = now() - began >= kWorthKeeping || guest_->bytes() >= kGiB;
     if (co_await switch_over(worth_keeping && may_cancel)) co_return;
   }

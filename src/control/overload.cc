@@ -10,8 +10,8 @@ namespace gangway::control {
 namespace {
 
 // The ends of moves for each core: at first, and at most. A move sleeps for much of its time.
-constexpr double kFirstPerCore = 3;
-constexpr double kMostPerCore = 5;
+constexpr double kFirstPerCore = 2;
+constexpr double kMostPerCore = 3;
 // A little more than a leader starts. A host that hangs must not use up a common limit.
 constexpr double kMostOfHost = 10;
 // Below this the guests are the likelier cause of long pauses, and fewer moves only cost time.

@@ -28,7 +28,7 @@ class Overloads : public testing::Test {
     while (seconds-- > 0) overload_.note_core_wait(small_, core_wait, 1min, now_ += 1s);
   }
 
-  const proto::HostRecord small_ = host(1, 2), large_ = host(2, 64);
+  const proto::HostRecord small_ = host(1, 3), large_ = host(2, 64);
   const Overload::Ends ends_{&small_, nullptr};
   Overload overload_;
   std::vector<Overload::Slot> slots_;

@@ -140,9 +140,8 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
 // begun, since they are the best test of it.
 bool Rebalancer::may_leave(const LeavingGuest& entry) const {
   if (cluster_.racks.is_slow(entry.destination)) return true;
-  // A domain's move that is slow on an idle host is held back by its path, which another shares.
-  const bool is_in_vain = entry.is_domain && entry.stage == Stage::kMoving &&
-                          cluster_.racks.core_wait(entry.destination) == 0s;
+  // One move's speed says little of its host, and a domain's pages would all have to follow it.
+  const bool is_in_vain = entry.is_domain && entry.stage == Stage::kMoving;
   if (!is_failing(entry.destination)) return entry.left_hosts.empty() && !is_in_vain;
   return entry.stage != Stage::kMoving ||
          (waiting_since_.contains(entry.move) && entry.left_hosts.size() < kMostHungHostsLeft);

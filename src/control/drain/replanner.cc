@@ -15,6 +15,18 @@ constexpr Duration kLookForRoomAgain = 1s;
 constexpr Duration kRefreshAgain = 20s;
 constexpr size_t kWorthCorrecting = 30;  // guests for each destination
 
+// A late pause is no fault of the destination, which has all of that domain's pages in its cache.
+bool should_go_back(const DrainState& state, const LeavingGuest& entry, const std::string& rack) {
+  const ClusterView& cluster = state.cluster;
+  const std::string& host = entry.retry.last_destination;
+  return entry.is_domain && entry.retry.overruns > 0 &&
+         entry.retry.overruns == entry.retry.attempts && !rack.empty() &&
+         rack == cluster.records.rack_of(host) && cluster.takes_guests(host) &&
+         !cluster.racks.is_slow(host) && cluster.fits(entry.definition, host) &&
+         cluster.has_disks_for(host, 1, state.survey.content(entry.definition)->disk_bytes()) &&
+         state.survey.hosts().accepts(entry.name, host);
+}
+
 }  // namespace
 
 void Replanner::step(DrainState::Followed followed) {
@@ -180,7 +192,9 @@ void Replanner::adopt(const Plan& plan) {
       if (entry.stage != Stage::kWaiting || entry.retry.last_destination.empty() == retries)
         continue;
       ++planned;
-      entry.destination = move.destination();
+      entry.destination = should_go_back(state_, entry, move.destination_rack())
+                              ? entry.retry.last_destination
+                              : move.destination();
       entry.core_bytes = move.core_bytes();
       entry.host_seconds = host_seconds;
       entry.work = work;

@@ -20,7 +20,6 @@ constexpr size_t kReadsForEachCompressed = 16;
 // A new guest changes most, so the time between its trials doubles up to the limit.
 constexpr Duration kFirstInterval = 20s;
 constexpr Duration kMaxInterval = 1h;
-constexpr Duration kIntervalWhileBooting = 2s;  // if it has changed much in its first interval
 
 // Those pages of a run at each of these places that are not zero.
 Buffer sample(const guest::Memory& memory, size_t first_place, size_t places, size_t run) {
@@ -106,20 +105,6 @@ class SimilarityTrial {
   double bytes_ = 0;
 };
 
-bool has_drifted(const QuickSample& quick, const Compression& trial) {
-  return std::abs(quick.size() - trial.sampled_size) > kMaxDrift * quick.size();
-}
-
-Task<bool> has_outgrown_its_trial(guest::LocalGuest& local_guest) {
-  const Compression trial = local_guest.compression;
-  if (trial.interval > kFirstInterval || now() < trial.tried_at + kIntervalWhileBooting)
-    co_return false;
-  const auto look = [&] { return has_drifted(QuickSample::of(local_guest.memory()), trial); };
-  bool has = false;
-  co_await try_await(background().run(look), has);
-  co_return has;
-}
-
 }  // namespace
 
 QuickSample QuickSample::of(const guest::Memory& memory) {
@@ -130,14 +115,13 @@ QuickSample QuickSample::of(const guest::Memory& memory) {
 }
 
 bool QuickSample::confirms(const Compression& trial) const {
-  return trial.share > 0 && !has_drifted(*this, trial);
+  return trial.share > 0 && std::abs(size() - trial.sampled_size) <= kMaxDrift * size();
 }
 
 Task<Compression> try_compression(const guest::Memory& memory, std::function<bool()> should_stop) {
-  const QuickSample quick = co_await background().run([&] { return QuickSample::of(memory); });
-  if (!co_await background().run([&] { return repays_effort(memory); }))
-    co_return Compression{.sampled_size = quick.size()};
+  if (!co_await background().run([&] { return repays_effort(memory); })) co_return Compression();
 
+  const QuickSample quick = co_await background().run([&] { return QuickSample::of(memory); });
   // Neighbouring pages compress better together than scattered ones, and a move sends them so.
   double bytes = 0, plain_bytes = 0;
   for (size_t place = 0; place < kPlaces && !should_stop(); ++place) {
@@ -164,8 +148,7 @@ Task<> keep_trying_compression(const LocalGuests& guests, std::function<bool()> 
       Compression& known = local_guest->compression;
       bool stopped = false;
       const auto should_stop = [&] { return stopped |= is_draining() || local_guest->retired(); };
-      const bool is_due = now() >= known.tried_at + known.interval;
-      if (should_stop() || (!is_due && !co_await has_outgrown_its_trial(*local_guest))) continue;
+      if (should_stop() || now() < known.tried_at + known.interval) continue;
       Compression found;
       // Its process may have gone.
       co_await try_await(try_compression(local_guest->memory(), should_stop), found);
@@ -176,7 +159,7 @@ Task<> keep_trying_compression(const LocalGuests& guests, std::function<bool()> 
       if (local_guest->pages() > kMaxPages && known.share > 0)
         found.similarity_saving = (found.similarity_saving + known.similarity_saving) / 2;
       found.tried_at = now();
-      found.interval = std::clamp((is_due ? 2 : 1) * known.interval, kFirstInterval, kMaxInterval);
+      found.interval = std::clamp(2 * known.interval, kFirstInterval, kMaxInterval);
       known = found;
     }
   }

@@ -44,3 +44,17 @@ On a busy machine, with one run for each figure. Each fault lasted 10 s.
 **The aim of under 10% is not shown.** By arithmetic a frozen leader now costs 2.9 s, or 7%. The later runs had the machine at loads of 60 to 200, and took 11 to 147% longer; at such a load a run without a fault took 108 s.
 In the calmest, the frozen leader cost 16%. The killed destination cost 11%: it took 31,887 pages of four open moves with it, and those crossed again.
 The whole campaign has not been run, nor any case with a holder as its target, or with tiny domains. The coordinator matters little here, since leaders have orders for several seconds.
+
+## By the uplink's own account
+
+A busy machine hides a change of 10%: the run without a fault took 52.7 s there, and 39.6 s on an idle one. So these runs are also judged by the uplink's counters. One run each at loads of 50 to 130, with a pause limit of 5 s. Every audit passed.
+
+| | stall, s | drain, s | what the fault cost the uplink | as a share of 39.6 s |
+|---|---|---|---|---|
+| a destination is killed | 0.10 | 54.5 | 20,162 pages crossed again: 3.1 s | 8% |
+| it is frozen | 0.10 | 46.7 | 1,119 pages: 0.2 s | 1% |
+| its QEMU hangs | 0.05 | 43.4 | nothing | 0% |
+| the source rack's leader is frozen | 2.15 | 47.2 | 2.9 s | 7% |
+| the destination rack's leader is cut off | 2.05 | 45.7 | 2.8 s | 7% |
+
+The stalls meet their aims. **The drain's length is still not shown by the clock**, and 15 of the 20 cases were not run. A destination that is also the leader pays both costs.

@@ -110,3 +110,23 @@ so containers that share a machine count them once.
 
 Between a quarter and a third of the cores were idle in the first two, so the plan now counts on 72%. Those two rows were used for the fit, and so do not test it.
 The last two rows still miss the aim of 25%.
+
+## What hosts measure
+
+- Each host tells the survey how many of its cores were idle. The plan counts on those, but on no less than 40% of all.
+- The progress line adds the *tail*, from a move's last cold page to its commit, as this drain has shown it.
+- Moves that share their cores count as one in "the slowest move". Each had been judged as if it could never get faster.
+- An undisturbed drain that was short of cores corrects the costs for the term's later plans, by half of its error. No run has measured what that gains. **A first drain still has the constants of `host_load.cc`.**
+
+These were timed only together, on an idle machine of 32 cores. Each figure is one run, and the runs of a row differ in [their admission](overload.md#counting-idle-cores).
+
+| | took, s | the plan | half way |
+|---|---|---|---|
+| `tiny-160` | 7.7, 7.6, 7.8, 7.8 | 7.7 | 7.7, 7.5, 7.0, 7.4 |
+| `domains`, 20 Gbps | 12.4, 12.2, 12.4 | 12.0 | 12.2, 11.1, **10.1** |
+| 24 small guests, 2 Gbps | 4.4 | **2.7** | 4.2 |
+| the same, 500 Mbps | 6.4 | **9.7** | 6.9 |
+| `starved` | 17.5, 17.5, 16.5 | **3.3** | 16.3, 17.2, 15.8 |
+
+The one miss half way had no limit on a host's large moves, which is not what ships. The plan knows no quota, and expects too many bytes of guests that booted seconds ago.
+**A wrong guess** was that their compression trials were only too old. Trying again every 2 s while a guest boots ("Forecast by the cores, tails and costs that are measured", `cc62adb8`) gave 9.7 s in place of 10.1, and was removed.

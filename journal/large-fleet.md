@@ -85,3 +85,9 @@ With 25,600 domains, `gangway vm list` takes 0.6 to 1.0 s, and every other list 
 
 Where only one rack in ten had the storage, the dry run took 2.9 s. At 130 moves a second, the coordinator used one core, and the busiest member of etcd three.
 From a coordinator's death until the next ordered moves took 10 s with 400 racks.
+
+## A new coordinator among 400 racks
+
+It planned nothing until it had all 12,800 inventories. Keeping them on the standby hosts would triple the fetches and the memory. So it now fetches those of open drains' racks first, and each drain goes on into the racks that it has entered.
+
+In one run of `bench/control_plane/run.py --steps failover` on a busy machine, no move was opened for 2.7 s, and all domains were known after 12.7 s. The aim is 2.5 s. A drain that has entered no rack still waits for them all.

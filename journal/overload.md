@@ -56,3 +56,55 @@ On an idle machine of 32 cores, one run each, at `1611cdcc`. Neither had an abor
 | 1,280 | 70.8 | 83, 185 | 1,704 | 29.7, 825 |
 
 **The aim of 1.2 times virsh is missed,** and no admission can meet it: that CPU time alone needs 5.6 and 53 s. Without any limit, an earlier build took 8.3 s for the 160.
+
+## Counting idle cores
+
+**A wrong guess: that a late waking means busy cores.** Virtual machines with 5 of 8 cores idle wake 0.5 to 1 ms late. One late pause cut such hosts to one move. A host now calls itself short of cores
+if under a quarter of them are idle by `/proc/stat`, if its loop or its pool is full, or if it wakes 3 ms late, as under a quota. The limit rises while it is not.
+
+**A second wrong guess: that tiny domains need 64 moves at once, as virsh does** ("Let the number of moves follow idle cores", `872af756`). An idle machine of 32 cores, one run for each figure:
+
+| `tiny-160`: moves at first | drain, s | median and worst pause, ms |
+|---|---|---|
+| **32** (held there) | 7.71, 7.62 | 78, 179; 82, 203 |
+| 48 | 7.76 | 98, 325 |
+| 64 | 7.80 | 116, 271 |
+
+That machine uses at most 27 cores, so 170 s of CPU need 6.3 s. The first limit went back to 32. `tiny-1280` was not run again.
+
+| `domains` at 20 Gbps: large moves of a source or destination | drain, s | pauses, ms |
+|---|---|---|
+| up to eight | 12.36 | 130, 254 |
+| two, and the next just before one ends | 12.24 | 137, 282 |
+| **the same, but more while the host has idle cores** | 12.42 | 108, 238 |
+
+So the order gains no time where cores are the limit, and the uplink is still idle for the last 5 s. The last row was kept, since on separate machines a move waits for its path, and not for cores.
+Three rules were not timed alone: no bound at the leader while the uplink has room (24 small guests took 4.4 s with it, and 4.9 s in an earlier build without), two orders for each host of a large rack, and no shares for a funnel while hosts are the limit.
+
+On separate machines, up to six open moves of a drain were redirected among healthy hosts, and retries went to other hosts. Each then fetched its pages from the first for 30 to 60 s.
+A domain's open move now leaves only a host that is slow by its probe, or failing, and a retry after a late pause keeps its destination. Neither was timed there.
+
+## A quarter of a core
+
+`scenarios/starved.toml`, each change on top of the last. Single runs on a machine with a load of 55 to 90, but for the last row.
+
+| | drain, s | pauses over 300 ms |
+|---|---|---|
+| at first | 48.3 | 4 of 63 |
+| a starved host gets one move, and redirects keep to that | 41.7 | 8 of 63 |
+| a move that has rested takes turns for its pause; hosts count idle cores | 23.4 | 1 of 61 |
+| the same, three labs at once on an idle machine, with 48 moves at first | 17.5, 17.5, 16.5 | 3 of 61, 0 of 60, 6 of 64 |
+
+**The aim of 1% is missed.** Seven of the last nine were among the first moves, which start before any host knows that it is starved. The scenario was not run with the first limit back at 32.
+
+## Three stops in vain
+
+One move could stop a domain four times, and a drain tried eight moves.
+
+| after the third | |
+|---|---|
+| let the next pause run as long as it needs | That breaks the administrator's limit on purpose |
+| go on whenever the hosts seem calm | That is no bound |
+| **refuse the domain** | Chosen. So the third waits for idle cores, or else for hosts without another move |
+
+The price: under a lasting overload a drain now leaves domains behind, where it used to get them through by trying. A fault clears the count. `DomainDrainsTest` checks the coordinator's part.

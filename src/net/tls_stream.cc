@@ -12,12 +12,12 @@
 namespace gangway::net {
 namespace {
 
-constexpr size_t kReadAhead = 128 * kKiB;
+constexpr size_t kReadAhead = 7 * (TlsStream::kRecordSize + TlsStream::kRecordOverhead);
 // Ciphertext goes to the kernel in slices of this size, while it is still in the core's cache.
 constexpr size_t kSlice = 128 * kKiB;
 constexpr size_t kMaxTurn = 512 * kKiB;  // that one busy peer may keep the loop for
 constexpr size_t kMinBytesOffloaded = 64 * kKiB;
-constexpr size_t kMaxLowWater = 512 * kKiB;
+constexpr size_t kMaxLowWater = kMiB;
 
 // Whether this process's streams carry so much that the loop should not do it all. Loop only.
 class Traffic {
@@ -52,16 +52,14 @@ TlsStream::TlsStream(asio::ip::tcp::socket socket, SSL_CTX* context, Side side)
   boost::system::error_code gone;  // then the handshake fails
   std::ignore = socket_.non_blocking(true, gone);
   std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), gone);
-  SSL_set_bio(session_, BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE),
-              ciphertext_sink(this));
-  SSL_set_read_ahead(session_, 1);
-  SSL_set_default_read_buffer_len(session_, kReadAhead);
+  BIO* const both_ways = ciphertext_of(this);
+  SSL_set_bio(session_, both_ways, both_ways);
   side == Side::kClient ? SSL_set_connect_state(session_) : SSL_set_accept_state(session_);
 }
 
 TlsStream::~TlsStream() { SSL_free(session_); }
 
-BIO* TlsStream::ciphertext_sink(TlsStream* stream) {
+BIO* TlsStream::ciphertext_of(TlsStream* stream) {
   static BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ciphertext");
     BIO_meth_set_write(made, [](BIO* sink, const char* data, int size) {
@@ -69,6 +67,14 @@ BIO* TlsStream::ciphertext_sink(TlsStream* stream) {
       self->ciphertext_.append(data, size);
       self->bytes_encrypted_ += size;
       return size;
+    });
+    BIO_meth_set_read(made, [](BIO* source, char* data, int size) {
+      auto* self = static_cast<TlsStream*>(BIO_get_data(source));
+      const int count =
+          self->receive({reinterpret_cast<uint8_t*>(data), static_cast<size_t>(size)});
+      BIO_clear_retry_flags(source);
+      if (count < 0 && errno == EAGAIN) BIO_set_retry_read(source);
+      return count;
     });
     BIO_meth_set_ctrl(made,
                       [](BIO*, int what, long, void*) -> long { return what == BIO_CTRL_FLUSH; });
@@ -79,6 +85,29 @@ BIO* TlsStream::ciphertext_sink(TlsStream* stream) {
   BIO_set_init(sink, 1);
   return sink;
 }
+
+// OpenSSL can read ahead too, but would then move all the rest for each record.
+int TlsStream::receive(MutableBytes into) {
+  if (received_.empty()) {
+    const Buffer room(kReadAhead);
+    const ssize_t count = ::recv(socket_.native_handle(), room.data(), room.size(), 0);
+    if (count <= 0) return static_cast<int>(count);
+    received_ = room.slice(0, count);
+  }
+  const size_t count = std::min(into.size(), received_.size());
+  std::memcpy(into.data(), received_.data(), count);
+  received_ =
+      count < received_.size() ? received_.slice(count, received_.size() - count) : Buffer();
+  return static_cast<int>(count);
+}
+
+size_t TlsStream::bytes_in_socket() {
+  int waiting = 0;
+  ioctl(socket_.native_handle(), FIONREAD, &waiting);
+  return waiting;
+}
+
+size_t TlsStream::bytes_at_hand() const { return received_.size() + SSL_pending(session_); }
 
 Task<> TlsStream::handshake() {
   for (;;) {
@@ -97,6 +126,7 @@ Task<> TlsStream::read(MutableBytes into) {
   }
   while (!into.empty()) {
     if (offloaded_) co_await returned();
+    if (is_worth_offloading(into.size())) co_await wait_for_most_of(into.size());
     bool drained = false;
     size_t count = is_worth_offloading(into.size()) ? co_await read_on_thread(into, drained) : 0;
     if (closed_) throw Error(Error::kUnknown, "the connection was closed");
@@ -115,6 +145,15 @@ Task<> TlsStream::read(MutableBytes into) {
       co_await wait_for(asio::socket_base::wait_read);
     }
   }
+}
+
+// So that a thread is woken once for a frame, and not for each part of it.
+Task<> TlsStream::wait_for_most_of(size_t bytes) {
+  const size_t missing = bytes - std::min(bytes, bytes_at_hand());
+  if (std::min(missing, kMaxLowWater) < bytes_in_socket() + kMinBytesOffloaded) co_return;
+  wake_at(missing);
+  co_await wait_for(asio::socket_base::wait_read);
+  if (offloaded_) co_await returned();
 }
 
 // Any other failure than an empty socket will happen again on the loop, which reports it.
@@ -143,9 +182,7 @@ void TlsStream::wake_at(size_t bytes) {
 }
 
 uint64_t TlsStream::bytes_arrived() {
-  int waiting = 0;
-  if (low_water_ > 1) ioctl(socket_.native_handle(), FIONREAD, &waiting);
-  return bytes_read_ + waiting;
+  return bytes_read_ + (low_water_ > 1 ? bytes_in_socket() : 0);
 }
 
 bool TlsStream::is_worth_offloading(size_t bytes) const {
@@ -159,12 +196,15 @@ Task<> TlsStream::offload(std::function<void()> work) {
   returned_.notify();
   if (closed_) close();
   if (error) throw Error(*error);
-  co_await sleep(0s);  // the other direction may have been waiting
+  if (!is_awaited_) co_return;
+  co_await sleep(0s);  // the other direction has its turn
   if (offloaded_) co_await returned();
 }
 
 Task<> TlsStream::returned() {
+  is_awaited_ = true;
   co_await returned_.until([&] { return !offloaded_; });
+  is_awaited_ = false;
 }
 
 // Returns once the call that gave `result` is worth repeating.

@@ -49,9 +49,13 @@ class TlsStream {
   void close();
 
  private:
-  static BIO* ciphertext_sink(TlsStream* stream);
+  static BIO* ciphertext_of(TlsStream* stream);
+  int receive(MutableBytes into);  // as recv()
+  size_t bytes_in_socket();
+  size_t bytes_at_hand() const;  // that have left the socket
   bool is_worth_offloading(size_t bytes) const;
   Task<size_t> read_on_thread(MutableBytes into, bool& drained);
+  Task<> wait_for_most_of(size_t bytes);
   void wake_at(size_t bytes);
   Task<> offload(std::function<void()> work);
   Task<> returned();
@@ -65,11 +69,13 @@ class TlsStream {
   std::string plaintext_;  // less than a record
   std::string ciphertext_;
   size_t ciphertext_sent_ = 0;
+  Buffer received_;  // ciphertext that OpenSSL has not asked for yet
   uint64_t bytes_encrypted_ = 0;
   uint64_t bytes_read_ = 0;
   uint64_t last_yield_ = 0;
 
   bool offloaded_ = false;
+  bool is_awaited_ = false;  // by the other direction
   bool closed_ = false;
   CondVar returned_;
   int low_water_ = 1;

@@ -1,6 +1,7 @@
 #include "transfer/wire.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.h"
 
@@ -43,10 +44,12 @@ std::string write_bitmap(const IndexList& which) {
 
 IndexList read_bitmap(std::string_view bitmap, size_t size) {
   IndexList which;
-  for (size_t i = 0; i < bitmap.size() * 8; ++i) {
-    if ((bitmap[i / 8] >> i % 8 & 1) == 0) continue;
-    if (i >= size) throw Error(Error::kInvalid, "a bitmap names a page that was not offered");
-    which.push_back(i);
+  for (size_t at = 0; at < bitmap.size(); ++at) {
+    for (uint8_t bits = bitmap[at]; bits != 0; bits &= bits - 1) {
+      const size_t i = 8 * at + std::countr_zero(bits);
+      if (i >= size) throw Error(Error::kInvalid, "a bitmap names a page that was not offered");
+      which.push_back(i);
+    }
   }
   return which;
 }

@@ -108,6 +108,7 @@ void CpuLimiter::wait() {
   std::unique_lock lock(mutex_);
   if (!bucket_ || now() < next_check_) return;
   const Duration delay = bucket_->delay(now(), used());
+  if (delay > 0s) delayed_until_ = now() + delay;
   if (delay == 0s) next_check_ = now() + kCheckInterval;
   lock.unlock();
   std::this_thread::sleep_for(delay);

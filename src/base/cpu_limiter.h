@@ -56,10 +56,10 @@ class CpuLimiter {
   };
 
   void set_limit(std::optional<CpuLimit> limit);
-  bool has_limit() const { return limit_.has_value(); }  // only for the thread that sets it
 
   // Blocks the calling thread while the process is over its limit.
   void wait();
+  bool has_delayed_lately() const { return now() < delayed_until_.load() + 200ms; }
   // Runs work whose CPU time does not count.
   void run_exempt(const std::function<void()>& work);
 
@@ -68,6 +68,7 @@ class CpuLimiter {
   void add_lifts(int count);
   void keep_quota();
 
+  std::atomic<Time> delayed_until_;
   std::mutex queue_;  // threads wait one at a time, so that each sees what the last one has used
   std::mutex mutex_;
   std::optional<CpuLimit> limit_;

@@ -32,7 +32,7 @@ void CodecPolicy::on_reply(const Reply& reply) {
   const double step = sends_much(reply) && reply.cap_per_core > kMinCapPerCore && has_waited &&
                               reply.queue_delay < kLongQueue
                           ? std::min(reply.idle_share / kWantedIdleShare - 1, kMaxStep)
-                          : -1;
+                          : (reply.lacks_cores ? -1 : -kMaxStep);
   shortage_ = std::clamp(shortage_ + step * reply.pages, 0.0, 2.5 * kPagesPerCodec);
 }
 

@@ -27,7 +27,8 @@ struct Destination {
   bool is_abandoned() const { return stopped || session->stopped(); }
   void check_not_abandoned() const;  // throws Error::kFailed
 
-  Task<net::WithPayload<proto::Pulled>> pull(const net::WithPayload<proto::Pull>& request) const;
+  Task<net::WithPayload<proto::Pulled>> pull(const net::WithPayload<proto::Pull>& request,
+                                             bool in_bulk) const;
 
   // A neighbour that is slow or unreachable has not failed until the rack's leader says so. Then it
   // is taken to have nothing. With kPassOver the result is absent once it is known to be slow.

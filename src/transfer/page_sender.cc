@@ -294,7 +294,7 @@ Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const pro
   job.cap_per_core = member_.view().cap_bits_per_second() / 8.0 / usable_cores();
   job.idle_share = connection_->idle_share_of_cap();
   job.queue_delay = connection_->queue_delay();
-  job.lacks_cores = member_.core_wait > 0s || cpu_limiter().has_limit();
+  job.lacks_cores = member_.core_wait > 0s || cpu_limiter().has_delayed_lately();
   similarity_.on_reply(job, priority_);
   open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);

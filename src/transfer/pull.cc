@@ -29,7 +29,10 @@ Task<PulledFrame> pull_and_write(Destination& destination, const OfferRequest& o
   // Lost memory reads as zeros, and a delta against those could not be decoded.
   if (deltas && sink.has_failed()) request = encode_pull(sink, offer, which, false, hasher);
   request.body.set_lacked_bases(again);
-  const auto reply = co_await destination.pull(request);
+  // A lane would take 200 ms to send a lost packet again.
+  const bool in_bulk =
+      offer.priority != Priority::kUrgent || offer.pages.size() > kMaxPagesInOffer / 2;
+  const auto reply = co_await destination.pull(request, in_bulk);
   if (again && reply.body.has_similar()) throw Error(Error::kInvalid, "it used bases again");
 
   page::HashedMemory memory{sink.table(), std::bind_front(&PageSink::read, &sink)};

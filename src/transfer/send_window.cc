@@ -15,6 +15,11 @@ constexpr Duration kMaxOfferLength = 200ms;  // if nothing in it were shared or 
 // start that a paused guest has at the leader.
 constexpr Duration kMaxQueueDelay = 40ms;
 
+// Pages also queue unseen, in sockets, switches and the destination's pool, where they delay other
+// guests' pauses. So a wide window narrows while its pulls take this long.
+constexpr Duration kAmplePullTime = 150ms;
+constexpr size_t kAmpleOffers = 8;  // they fill all lanes
+
 // Between healthy hosts a whole offer takes up to 300 ms, with the uplink full.
 constexpr Duration kMaxPullTime = 500ms;
 constexpr Duration kLongestStall = 1700ms;  // three of TCP's timeouts in a row
@@ -56,6 +61,8 @@ void SendWindow::on_accepted(const Accepted& offer) {
     offers_ = std::min<double>(offers_ + kNarrowest, kMinOffers);
   } else if (offer.congested || offer.queue_delay > kMaxQueueDelay) {
     offers_ = std::max<double>(offers_ - kStep, kMinOffers);
+  } else if (offer.pull_time > kAmplePullTime && offers_ >= kAmpleOffers) {
+    offers_ = std::max<double>(offers_ - kStep, kAmpleOffers);
   } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
     offers_ = std::min<double>(offers_ + kStep, kMaxOffers);
   }

@@ -50,6 +50,17 @@ TEST(SendWindow, StaysWideOnAPathThatStallsNowAndThen) {
   EXPECT_GE(width_of(window), width / 4);
 }
 
+TEST(SendWindow, NarrowsWhilePagesQueueBeyondTheSource) {
+  SendWindow window;
+  window.set_cap(80'000'000'000);
+  settled_width(window, 1000);
+  for (int i = 0; i < 100; ++i) {
+    const int open = width_of(window);
+    window.on_accepted({.pages = 1024, .open_offers = size_t(open), .pull_time = open * 12ms});
+  }
+  EXPECT_NEAR(width_of(window), 12, 1);
+}
+
 TEST(SendWindow, StaysWithinItsMemory) {
   SendWindow window;
   window.set_cap(3'000'000'000);

@@ -223,6 +223,9 @@ Task<Json> NovaHost::may_start(std::string uuid, Json host_in_nova) {
   } else if (!keeper.moved_to().empty() &&
              (keeper.moved_to() != parts_.ledger.self().host || host_in_nova != driver_.host())) {
     reason = fmt::format("Gangway has moved it to {}", keeper.moved_to());
+  } else if (keeper.is_migrating() && host_in_nova != driver_.host()) {
+    // An evacuation would take its ports while the migration still has bindings of them.
+    reason = "its migration has not ended yet";
   }
   if (!reason.empty()) reason += "; if a host has lost power, run `gangway host confirm-off`";
   co_return Json{{"allowed", reason.empty()}, {"reason", reason}};

@@ -100,7 +100,8 @@ bool NovaLimits::must_stay_in(const std::string& zone) {
   usable_zones_.emplace();
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
     if ((drain_.to().empty() || has(drain_.to(), stored.record.rack())) &&
-        !will_be_cordoned(cluster_.records, drain_, host)) {
+        !will_be_cordoned(cluster_.records, drain_, host) &&
+        (refusal_by(host).reason.empty() || refusal_by(host).may_pass)) {
       usable_zones_->insert(zone_of(host));
     }
   }

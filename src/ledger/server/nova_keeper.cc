@@ -6,6 +6,7 @@ namespace gangway::ledger {
 
 proto::NovaKeeper keeper_of(const Ledger& ledger, const proto::NovaMigration& migration) {
   proto::NovaKeeper keeper;
+  keeper.set_is_migrating(!migration.was_aborted());
   keeper.set_is_moving(ledger.guests.find(migration.guest()) != nullptr ||
                        ledger.guests.unreadable().contains(migration.guest()));
   if (keeper.is_moving()) return keeper;

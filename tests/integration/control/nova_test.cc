@@ -129,6 +129,7 @@ TEST_F(NovaTest, IsSafeOnlyOnceNovaHasCompletedWhicheverCoordinatorAsked) {
     co_await eventually([&] { return !instance().migrations.empty(); });
     co_await depose();
     EXPECT_EQ(racks_->max_moving(), 0);
+    EXPECT_TRUE((co_await keeper()).is_migrating());
     holds_preparation_ = false;
     co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
     co_await depose();
@@ -179,6 +180,7 @@ TEST_F(NovaTest, DoesNotAskAgainAfterAnAbortThroughNova) {
     const api::Drain ended = co_await finish(started);
     EXPECT_THAT(ended.DebugString(), HasSubstr("its migration was aborted through Nova"));
     EXPECT_EQ(instance().migrations.size(), 1);
+    EXPECT_FALSE((co_await keeper()).is_migrating());
     racks_->hold_orders = false;
     EXPECT_TRUE((co_await drain("r3", "r2")).safe_to_switch_off());
   });
@@ -250,7 +252,6 @@ TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
     mock_.groups.clear();
     for (auto& [host, service] : mock_.services) service.zone = host == in_nova(kFirst) ? "b" : "a";
     EXPECT_THAT(co_await plan(), UnorderedElementsAre(kSecond, kSecond, kSecond));
-    mock_.services[in_nova(kSecond)].zone = "b";
     mock_.services[in_nova(kSecond)].is_disabled = true;
     EXPECT_THAT(co_await plan(), UnorderedElementsAre(kFirst, kFirst, kFirst));
   });

@@ -95,7 +95,7 @@ A domain's open move now leaves only a host that is slow by its probe, or failin
 | a move that has rested takes turns for its pause; hosts count idle cores | 23.4 | 1 of 61 |
 | the same, three labs at once on an idle machine, with 48 moves at first | 17.5, 17.5, 16.5 | 3 of 61, 0 of 60, 6 of 64 |
 
-**The aim of 1% is missed.** Seven of the last nine were among the first moves, which start before any host knows that it is starved. The scenario was not run with the first limit back at 32.
+**The aim of 1% is missed.** Seven of the last nine were among the first moves, which start before any host knows that it is starved. With the first limit back at two ends a core, 3 of 60 were late, at a load of 130.
 
 ## Three stops in vain
 

@@ -466,7 +466,7 @@ def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab
 @pytest.mark.long
 @pytest.mark.parametrize("rack", ["r01", "r02"])
 def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
-    up(lab, vms(count=4, compress=1.0))
+    up(lab, vms(count=4, compress=1.0, memory="24MiB"))  # so the drain outlasts the nonsense
     gang = start_slow_drain(lab)
     thief = thief_in(lab, rack)
     hosts = list(lab.hosts())

@@ -10,7 +10,7 @@ the real services, with their records of ports, volumes and allocations. [The gu
   `down` ends whatever sees that file. That includes workers and privsep's helpers.
 - Volumes come from a small driver for Cinder. Its LVM and NFS drivers need iSCSI or NFS from the machine's kernel, and were not tried.
   Each loop device is detached while it is held open, so the kernel frees it however the cloud ends.
-- Keystone and Placement run in the one-threaded servers that their scripts contain. That is enough for three instances; more were not tried.
+- Keystone and Placement run in the one-threaded servers that their scripts contain. That is enough for twenty instances.
 
 ## What failed
 

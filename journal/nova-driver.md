@@ -1,0 +1,25 @@
+# Nova's driver, and what a real cloud showed
+
+[nova.md](nova.md) says why the driver replaces `live_migration()`. That alone does not keep OpenStack's records right. Nova's completion and rollback need both hosts,
+cannot be repeated, and only log most failures. Its completion says `completed` even if the destination never answered.
+
+## Choices
+
+| question | chosen | not chosen |
+|---|---|---|
+| how the records come to agree | Nova's own step first, where it can run. Then one repair that works from any state, on any host (`records.py`) | a special case for each crash, as the prototype had for a dead source |
+| a restart of nova-compute | the driver hides its open migrations from the manager's start-up, and follows them in the background | waiting in `init_host`, as the prototype did. A dead `gangwayd` would keep the whole host out of the cloud |
+| a deletion or a reboot in mid-move | it asks for an abort, waits for the outcome, and goes to the host that has the guest | refusing it. Nova then put an instance in ERROR that ran well on its new host |
+| which of a volume's attachments to keep | the one that Cinder has for the guest's host | a note at the destination, which a crash during the preparation would lack |
+
+The driver wraps two methods of Nova's manager, since no method of a driver sees a preparation fail, or can stop the start-up from writing a migration off.
+
+## What the faults found
+
+- **An evacuation to the very host that had the guest** failed on Nova's own check, before the driver's, and left the instance in ERROR. The refusal now comes first, with the one exception
+  after which Nova restores the state. That failure also takes the instance's whole allocation on that host away, so the repair makes it again from the migration's.
+- **A destination that died while it prepared** left its volume `attaching`. Every later attempt then failed, on any host.
+- **A deletion during the preparation, with libvirtd dead,** failed but took the ports. The instance was then moved in ERROR. The first fix removed the ports' bindings afterwards,
+  and could not work: Neutron refuses that for a port without an instance. So a deletion now waits for the rollback.
+- **A guest arrived with its tap down.** The tap was promiscuous, and had never passed a packet. Open vSwitch in user space seems to write back flags that it read before libvirt set the tap up.
+  That was inferred, not reproduced. The lab now sets such a tap up again.

@@ -11,6 +11,11 @@ the seconds for which the uplink was idle at the head, in the middle and at the 
 at the start and half way. It ends with whatever went wrong, and the audit's verdict."""
 
 
+def name_of(way: str, stage: str | None) -> str:
+    """In the names of files, so that a staged run is never taken for a plain one."""
+    return f"staged{stage}" if way == "gangway" and stage else way
+
+
 def summarize(file: Path) -> str:
     report = json.loads(file.read_text())
     pauses = sorted(pause["ms"] for pause in report["pauses"]) or [0]
@@ -20,6 +25,8 @@ def summarize(file: Path) -> str:
         f"pause {pauses[(len(pauses) - 1) // 2]:.0f}/{pauses[-1]:.0f}",
         f"{report['core_bytes'] / 1e9:.2f}GB cpu {report['all_cpu_seconds']:.0f}",
     ]
+    if staging := report.get("staging"):
+        parts.append(f"staging {staging['seconds']:.1f}s {staging['core_bytes'] / 1e9:.2f}GB")
     if report.get("breakdown"):
         parts += _explanation(report)
     if report.get("drain"):

@@ -111,6 +111,8 @@ void Agent::route(net::Router& router) {
   transfer::PageSender::route(router);
   move::DestinationMove::route(router);
   move::Precopy::route(router);
+  if (domains_)
+    definitions_.emplace(move_host_, reconciler_, domains_->moves()).route(router, moves_.is_ready);
   router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) {
     member_.require_leader(call);
     if (order.stage()) return stagings_.send(order, call.connection);

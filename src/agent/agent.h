@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/definition_moves.h"
 #include "agent/domains/domains.h"
 #include "agent/free_cores.h"
 #include "agent/gauges.h"
@@ -72,6 +73,7 @@ class Agent {
                               domains_ ? &domains_->moves() : nullptr};
   Moves moves_{move_host_, vault_,      dedup_,
                guests_,    reconciler_, domains_ ? &domains_->moves() : nullptr};
+  std::optional<DefinitionMoves> definitions_;  // on a host with libvirt
   Stagings stagings_{move_host_, vault_, dedup_, guests_};
 };
 

@@ -131,14 +131,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   if (!is_ready || source->has_state())
     throw Error(Error::kConflict, "the guest is not ready for a move");
   source->state<MoveId>() = MoveId(request.id());
-  proto::ChangeGuest confirm = ledger::confirm_request(request.guest(), MoveId{request.id()});
-  confirm.mutable_confirm()->set_has_begun(true);
-  const auto record = co_await host_.ledger.ask(confirm);
-  if (!record || !record->has_move() || record->move().id() != request.id() ||
-      record->move().destination() != host_.member.name() ||
-      record->owner() != source->peer().name) {
-    throw Error(Error::kDenied, "the ledger has no such move from {} to here", source->peer().name);
-  }
+  const std::optional record = co_await confirm_arrival(host_.ledger, request.guest(),
+                                                        MoveId{request.id()}, source->peer().name);
   if (record->definition().has_libvirt() && domains_ == nullptr)
     throw Error(Error::kNoRoom, "the destination has no libvirt");
   if (const std::string fault = vault_.disk().fault(); !fault.empty())

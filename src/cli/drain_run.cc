@@ -17,6 +17,10 @@ using proto::DrainRecord;
 const std::map<std::string, proto::Gang::Dedup> kDedup = {
     {"rack", proto::Gang::RACK}, {"host", proto::Gang::HOST}, {"off", proto::Gang::OFF}};
 
+bool leaves_a_definition(const auto& drain_or_plan) {
+  return std::ranges::count(drain_or_plan.definitions(), "", &api::Straggler::destination) > 0;
+}
+
 void dry_run(Invocation& invocation, const api::DrainRequest& request, const ReportFile& report) {
   const auto plan = invocation.client().call<api::Plan>("POST /v1/plans", request, kPlanning);
   report.write(plan);
@@ -132,12 +136,14 @@ ExitStatus status_of(const api::Drain& drain) {
                            ? drain.safe_to_switch_off()
                            : drain.result() == DrainRecord::DRAINED;
   const bool misses_one = drain.kind() == DrainRecord::MOVE_GUESTS && !drain.gone().empty();
-  return is_done && !misses_one && drain.moves().lost() == 0 ? kSuccess : kGuestsLeftBehind;
+  return is_done && !misses_one && !leaves_a_definition(drain) && drain.moves().lost() == 0
+             ? kSuccess
+             : kGuestsLeftBehind;
 }
 
 ExitStatus status_of(const api::Plan& plan) {
   const auto is_refused = [](const api::PlannedMove& move) { return !move.refused().empty(); };
-  if (!plan.obstacles().empty() ||
+  if (!plan.obstacles().empty() || leaves_a_definition(plan) ||
       std::ranges::count_if(plan.moves(), is_refused) > plan.shut_down_size())
     return kGuestsLeftBehind;
   return plan.deadline_seconds() > 0 && !plan.meets_deadline() ? kError : kSuccess;

@@ -142,6 +142,7 @@ std::string verdict(const api::Drain& drain) {
     return text + fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(),
                               state_of(drain), places(drain));
   }
+  text += describe_definitions(drain.definitions());
   if (!drain.inactive_domains().empty()) {
     text +=
         fmt::format("These domains are defined there but do not run, and were not moved:\n  {}\n",

@@ -10,6 +10,7 @@ namespace gangway::cli {
 std::string describe_plan(const api::Plan& plan);
 
 std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggler>& guests);
+std::string describe_definitions(const google::protobuf::RepeatedPtrField<api::Straggler>& domains);
 std::string cpu_limit_of(const api::Drain& drain);
 std::string state_of(const api::Drain& drain);          // "running", "drained", ...
 std::string headline(const api::Drain& drain);          // what it empties, and its limits

@@ -19,6 +19,18 @@ std::string note_on(const api::PlannedMove& move) {
 
 }  // namespace
 
+std::string describe_definitions(
+    const google::protobuf::RepeatedPtrField<api::Straggler>& domains) {
+  std::string text = domains.empty() ? "" : "The definitions of domains that are shut off:\n";
+  for (const api::Straggler& domain : domains) {
+    text += domain.destination().empty() ? fmt::format("  {} stays on {}: {}\n", domain.guest(),
+                                                       domain.source(), domain.reason())
+                                         : fmt::format("  {}: from {} to {}\n", domain.guest(),
+                                                       domain.source(), domain.destination());
+  }
+  return text;
+}
+
 std::string describe_plan(const api::Plan& plan) {
   Columns moves({"GUEST", "FROM", "TO", "MEMORY", "TO CROSS", "NOTE"});
   size_t refused = 0;
@@ -62,6 +74,7 @@ std::string describe_plan(const api::Plan& plan) {
     text += counted(refused, "guest") + " would be left behind.\n";
   }
   text += describe_gone(plan.gone());
+  text += describe_definitions(plan.definitions());
   if (!plan.inactive_domains().empty()) {
     text += fmt::format("These domains are shut off, and would stay defined there:\n  {}\n",
                         fmt::join(plan.inactive_domains(), "\n  "));

@@ -79,26 +79,31 @@ void Records::observe_guests() {
 }
 
 void Records::observe_moves() {
-  ledger.moves.observe([this](const std::string& name, const auto* before, const auto* after) {
-    if (before) {
-      Names& moves = moves_of_[before->gang()];
-      moves.erase(name);
-      if (moves.empty()) moves_of_.erase(before->gang());
-      for (const std::string& end : before->domain().unsettled()) {
-        if (ledger.unsettled_moves_of(end).empty()) unsettled_hosts_.erase(end);
-      }
-    }
-    if (after) {
-      moves_of_[after->gang()].insert(name);
-      for (const std::string& end : after->domain().unsettled()) unsettled_hosts_.insert(end);
-      if (after->has_domain() && on_verdict_) on_verdict_(before, *after);
-    }
-    note([&](Changes& changes) {
-      // A hostile host can write a tombstone for another's open move. The outcome replaces it.
-      if (!before || (after && after->outcome() != before->outcome()))
-        changes.moves.push_back(name);
-    });
-  });
+  const auto key_of = [](const proto::MoveRecord& move) {
+    return move.domain().definition().libvirt().is_shut_off() ? definitions_of(move.gang())
+                                                              : move.gang();
+  };
+  ledger.moves.observe(
+      [this, key_of](const std::string& name, const auto* before, const auto* after) {
+        if (before) {
+          Names& moves = moves_of_[key_of(*before)];
+          moves.erase(name);
+          if (moves.empty()) moves_of_.erase(key_of(*before));
+          for (const std::string& end : before->domain().unsettled()) {
+            if (ledger.unsettled_moves_of(end).empty()) unsettled_hosts_.erase(end);
+          }
+        }
+        if (after) {
+          moves_of_[key_of(*after)].insert(name);
+          for (const std::string& end : after->domain().unsettled()) unsettled_hosts_.insert(end);
+          if (after->has_domain() && on_verdict_) on_verdict_(before, *after);
+        }
+        note([&](Changes& changes) {
+          // A hostile host can write a tombstone for another's open move. The outcome replaces it.
+          if (!before || (after && after->outcome() != before->outcome()))
+            changes.moves.push_back(name);
+        });
+      });
 }
 
 void Records::observe_others() {

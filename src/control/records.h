@@ -162,6 +162,9 @@ class Records {
 
 std::string listed(const auto& names) { return fmt::format("{}", fmt::join(names, " ")); }
 
+// Under this name Records::moves_of() has a drain's moves of definitions, which are no guests'.
+inline std::string definitions_of(const std::string& gang) { return gang + "/definitions"; }
+
 inline std::string event_name(uint64_t sequence) { return fmt::format("{:012}", sequence); }
 std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
 

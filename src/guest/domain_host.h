@@ -3,8 +3,10 @@
 #include <functional>
 #include <set>
 
+#include "base/error.h"
 #include "base/page_pools.h"
 #include "guest/vmm.h"
+#include "proto/definitions.pb.h"
 #include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
 
@@ -150,6 +152,14 @@ class DomainHost {
   // As `virsh shutdown`. Throws Error::kConflict for a transient domain, which would be gone.
   virtual void shut_down(const std::string& /*uuid*/) {}
   virtual void label(const std::string& uuid, const proto::LabelDomain& labels) = 0;
+
+  // ---- The move of a domain that is shut off: see libvirt/inventory/shut_off.h
+
+  virtual std::optional<Description> describe_shut_off(const std::string& /*uuid*/) { return {}; }
+  virtual proto::DomainFiles read_files(const std::string& /*uuid*/) { return {}; }
+  virtual void define_shut_off(const proto::MoveFile&, const proto::DomainFiles&) {
+    throw Error(Error::kInvalid, "this host takes no domain that is shut off");
+  }
 
   // ---- The fence
 

@@ -8,6 +8,18 @@ namespace gangway::agent {
 using guest::DomainHost;
 using ledger::Verdict;
 
+Task<proto::GuestRecord> confirm_arrival(ledger::FencedLedgerClient& ledger, std::string guest,
+                                         MoveId move, std::string source) {
+  proto::ChangeGuest confirm = ledger::confirm_request(std::move(guest), move);
+  confirm.mutable_confirm()->set_has_begun(true);
+  auto record = co_await ledger.ask(confirm);
+  if (!record || !record->has_move() || record->move().id() != move ||
+      record->move().destination() != ledger.self().host || record->owner() != source) {
+    throw Error(Error::kDenied, "the ledger has no such move from {} to here", source);
+  }
+  co_return std::move(*record);
+}
+
 Task<Inventory::Claim> DomainMoves::claim_unfenced(std::string guest, std::string uuid) {
   co_await try_await(settle_files(guest));
   if (parts_.files.find(uuid) != nullptr)
@@ -27,10 +39,11 @@ Task<> DomainMoves::fence(proto::MoveFile file) {
 
 // ---- The source
 
-Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order) {
+Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order, bool is_shut_off) {
   Leaving leaving;
   leaving.claim = co_await claim_unfenced(order.guest(), order.uuid());
-  leaving.found = co_await parts_.inventory.describe_to_leave(order.uuid());
+  const auto describe = is_shut_off ? &Inventory::describe_shut_off : &Inventory::describe_to_leave;
+  leaving.found = co_await (parts_.inventory.*describe)(order.uuid());
   proto::GuestDefinition& definition = leaving.found.definition;
   if (!ledger::answers_to(definition, order.guest()))
     throw Error(Error::kNotFound, "the domain has another name now");
@@ -151,6 +164,21 @@ Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adop
          co_await try_await(parts_.libvirt.run(end))) {
     co_await sleep(1s);
   }
+}
+
+// ---- A domain that is shut off
+
+Task<proto::GuestDefinition> DomainMoves::describe_shut_off(std::string uuid) {
+  co_return (co_await parts_.inventory.describe_shut_off(std::move(uuid))).definition;
+}
+
+Task<proto::DomainFiles> DomainMoves::read_files(std::string uuid) {
+  co_return co_await parts_.libvirt.run([&](DomainHost& host) { return host.read_files(uuid); });
+}
+
+Task<> DomainMoves::fence_and_define(proto::MoveFile file, proto::DomainFiles files) {
+  co_await fence(file);
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.define_shut_off(file, files); });
 }
 
 // ---- Both

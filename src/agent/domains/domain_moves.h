@@ -15,6 +15,11 @@
 
 namespace gangway::agent {
 
+// Tells the ledger that the source has asked this host to begin, and returns the move's record.
+// Throws Error::kDenied unless that move is open, from that source to here.
+Task<proto::GuestRecord> confirm_arrival(ledger::FencedLedgerClient& ledger, std::string guest,
+                                         MoveId move, std::string source);
+
 // Loop only. The caller holds the guest's lock.
 class DomainMoves {
  public:
@@ -25,7 +30,7 @@ class DomainMoves {
     Inventory::Description found;           // under the order's name
     std::shared_ptr<NovaClaims::Use> nova;  // null unless Nova manages it
   };
-  Task<Leaving> prepare_to_leave(proto::MoveOrder order);
+  Task<Leaving> prepare_to_leave(proto::MoveOrder order, bool is_shut_off = false);
   // Returns why the domain must stay, or an empty text. It throws if another attempt may succeed.
   Task<std::string> fence_source(const proto::MoveOrder& order, const Leaving& leaving,
                                  InstanceId instance);
@@ -39,6 +44,11 @@ class DomainMoves {
   Task<> remove_placeholder(std::string uuid);  // of an arrival that has failed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
+
+  // For a domain that is shut off: see agent/definition_moves.h.
+  Task<proto::GuestDefinition> describe_shut_off(std::string uuid);
+  Task<proto::DomainFiles> read_files(std::string uuid);
+  Task<> fence_and_define(proto::MoveFile file, proto::DomainFiles files);
 
   // Ends this host's part in that guest's moves of which it has a file, as far as the ledger
   // allows. Returns false if one waits for its other end. Throws Error::kCorrupt if one waits for

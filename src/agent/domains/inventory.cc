@@ -295,4 +295,13 @@ Task<Inventory::Description> Inventory::describe_to_leave(std::string uuid) {
   co_return std::move(*found);
 }
 
+Task<Inventory::Description> Inventory::describe_shut_off(std::string uuid) {
+  auto found =
+      co_await libvirt_.run([&](DomainHost& host) { return host.describe_shut_off(uuid); });
+  if (!found) throw Error(Error::kNotFound, "it is no longer shut off there");
+  found->definition.set_name(ledger::guest_name(found->definition.libvirt()));
+  set_digest(*found);
+  co_return std::move(*found);
+}
+
 }  // namespace gangway::agent

@@ -40,6 +40,7 @@ class Inventory {
   // For a move's source, which has the claim. Afterwards the domain has a LocalGuest with its
   // present memory, and the result has its name and digest. Throws if it does not run here.
   Task<Description> describe_to_leave(std::string uuid);
+  Task<Description> describe_shut_off(std::string uuid);  // or it throws Error::kNotFound
 
   // For a host with Nova: its names there, and what it changes in each description.
   proto::Inventory::Nova nova;

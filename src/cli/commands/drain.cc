@@ -14,6 +14,10 @@ using proto::DrainRecord;
 struct Options : DrainOptions {
   std::vector<std::string> places;
   std::vector<std::string> to;
+  // This lets shut-off domains be started while their hosts are off. It is off because hosts
+  // usually come back, and nothing returns the definitions. Turn it on if hosts stay off for long.
+  // See journal/shut-off-domains.md.
+  bool move_definitions = false;
   std::string id;
   std::vector<std::string> words;  // of set-cap and its like: [DRAIN] VALUE
 };
@@ -22,6 +26,7 @@ void start(Invocation& invocation, const Options& options) {
   api::DrainRequest request = request_for(options);
   request.mutable_places()->Add(options.places.begin(), options.places.end());
   request.mutable_to()->Add(options.to.begin(), options.to.end());
+  request.set_move_definitions(options.move_definitions);
   run_drain(invocation, request, options);
 }
 
@@ -131,6 +136,8 @@ void report(Invocation& invocation, const Options& options) {
 void add_start_options(CLI::App* command, Options* options) {
   add_place_options(command, options->places, options->to);
   add_drain_options(command, *options);
+  command->add_flag("--move-definitions", options->move_definitions,
+                    "Also move the definitions of domains that are shut off");
   command->footer(
       "The racks and hosts stay cordoned until `gangway uncordon`. Ctrl-C leaves the\n"
       "drain running, and repeating the command attaches to it again.\n\n"

@@ -97,7 +97,9 @@ Task<> gc_records(ClusterView& cluster) {
     co_await retire_oldest_drain(cluster, sort);
   std::vector<std::string> gangs;
   for (const auto& [id, retired] : cluster.ledger.retired.all()) {
-    if (!cluster.records.moves_of(id).empty()) gangs.push_back(id);
+    for (const std::string& gang : {id, definitions_of(id)}) {
+      if (!cluster.records.moves_of(gang).empty()) gangs.push_back(gang);
+    }
   }
   for (const std::string& gang : gangs) co_await remove_moves(cluster, gang);
   if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");

@@ -69,7 +69,7 @@ void Closer::step() {
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
   if (now() < state_.last_decision + kLongestWindDown && !awaited_pages(state_).empty()) return;
   if (now() < state_.last_decision + kSettleWait && !are_ends_settled()) return;
-  if (shutdowns_.step()) return;
+  if (shutdowns_.step() || definitions_.step()) return;
   state_.start_task("closing drain " + state_.id(),
                     state_.closing.run(50ms, [this] { return close(); }));
 }
@@ -130,6 +130,7 @@ Task<> Closer::close() {
   const size_t counted_moves = cluster_.records.moves_of(state_.id()).size();
   const api::Drain resends = co_await count_resends(state_);
   const SafetyEvidence evidence = co_await wait_for_hosts();
+  if (definitions_.step()) co_return;  // the hosts may have only just listed some
   std::string on_hosts = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
   if (on_hosts.empty()) on_hosts = why_spare_copy_may_live(evidence);
   // Judged on the ledger as it is now, and written only if the record is still the same.
@@ -174,6 +175,7 @@ Task<> Closer::close() {
   *summary.mutable_gone() = gone_guests(cluster_.records, record);
   if (safe) summary.set_safe_unix_ms(unix_ms());
   shutdowns_.add_to(summary);
+  definitions_.add_to(summary);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.clear_waiting_for();

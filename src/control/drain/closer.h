@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/drain/definitions.h"
 #include "control/drain/drain_state.h"
 #include "control/drain/safety.h"
 #include "control/drain/shutdowns.h"
@@ -22,6 +23,7 @@ class Closer {
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
   Shutdowns shutdowns_{state_};
+  Definitions definitions_{state_};
   std::optional<Time> refusing_since_;  // with nothing else left to wait for
 };
 

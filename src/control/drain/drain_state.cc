@@ -16,7 +16,8 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
   }
   for (const auto& guest : cluster.records.uncommitted()) {
     const proto::MoveRecord& move = cluster.ledger.guests.find(guest)->uncommitted().move();
-    if (move.gang() == id()) note_guest_of(move);
+    if (move.gang() == id() && !cluster.records.guest(guest)->definition().libvirt().is_shut_off())
+      note_guest_of(move);
   }
 }
 
@@ -71,7 +72,8 @@ void DrainState::note_guest(const std::string& name) {
   }
   const auto known = guests.find(name);
   guest_changes += known != guests.end();
-  if (guest == nullptr || !cluster.records.evicts(record, name, guest->owner())) {
+  if (guest == nullptr || guest->definition().libvirt().is_shut_off() ||
+      !cluster.records.evicts(record, name, guest->owner())) {
     if (known != guests.end()) set_stage(known->second, Stage::kGone);
     return;
   }
@@ -119,7 +121,7 @@ void DrainState::note_move(const proto::MoveRecord& move) {
     set_stage(known->second, Stage::kWaiting);
     known->second.retry.not_before = now() + 100ms;
   }
-  if (move.gang() != id()) return;
+  if (move.gang() != id() || move.domain().definition().libvirt().is_shut_off()) return;
   last_decision = now();
   const std::string& rack = cluster.records.rack_of(move.destination());
   LeavingGuest& entry = note_guest_of(move);

@@ -5,6 +5,7 @@
 #include "control/controllers/domain_troubles.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/copy_comparison.h"
+#include "control/drain/definitions.h"
 #include "control/drain/routes.h"
 #include "control/drain/safety.h"
 #include "control/drain/shutdowns.h"
@@ -239,6 +240,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   questions.start(survey.take(drain, cluster.records.guests_in(drain), /*patience=*/INFINITY));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
+  DefinitionList definitions;
+  if (drain.moves_definitions()) {
+    questions.start([&]() -> Task<> {
+      definitions = co_await foresee_definitions(cluster, drain, began + kWaitForReadings);
+    });
+  }
   co_await questions.join();
   Names obstacles = foresee_obstacles(cluster, drain, evidence);
 
@@ -276,9 +283,14 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
   }
   plan.totals.mutable_obstacles()->Assign(obstacles.begin(), obstacles.end());
+  *plan.totals.mutable_definitions() = std::move(definitions);
   *plan.totals.mutable_gone() = gone_guests(cluster.records, drain);
-  for (std::string& domain : inactive_domains(cluster, drain))
-    plan.totals.add_inactive_domains(std::move(domain));
+  std::vector<std::string> staying = inactive_domains(cluster, drain);
+  for (const api::Straggler& domain : plan.totals.definitions()) {
+    if (!domain.destination().empty())
+      std::erase(staying, domain.guest() + " on " + domain.source());
+  }
+  plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
   if (!is_routed(drain) && std::ranges::none_of(plan.steps, &Plan::Step::may_fit_later))
     foresee_shutdowns(cluster, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);

@@ -56,7 +56,8 @@ std::vector<Domain> leaving_domains(const DrainState& state, const std::string& 
   for (const std::string& name : records.guests_of(host)) {
     const proto::GuestRecord& guest = *records.guest(name);
     if (guest.owner() != host || !guest.definition().has_libvirt()) continue;
-    if (!records.evicts(state.record, name, host)) continue;
+    if (guest.definition().libvirt().is_shut_off() || !records.evicts(state.record, name, host))
+      continue;
     Domain& domain = domains.emplace_back();
     domain.set_guest(name);
     domain.set_uuid(guest.definition().libvirt().uuid());

@@ -169,7 +169,8 @@ void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveR
         !is_new && has(before->domain().unsettled(), end) && !has(verdict.unsettled(), end);
     if (!is_new && !has_settled) continue;
     hosts_[end].judged_at[uuid] = due_[end] = now();
-    const bool runs_it = end == verdict.keeper() && !verdict.is_shut_off();
+    const bool runs_it = end == verdict.keeper() && !verdict.is_shut_off() &&
+                         !verdict.definition().libvirt().is_shut_off();
     // A source that keeps its domain has listed it all along, unless it has stopped.
     const bool has_arrived =
         end == move.destination() && !index_.of(end).contains(uuid) && !fencing_.is_known_off(end);

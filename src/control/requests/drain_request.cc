@@ -103,7 +103,10 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
   if (std::isinf(request.deadline_seconds()))
     throw Error(Error::kInvalid, "a deadline must be finite; leave it out to have none");
+  if (request.move_definitions() && has_routes)
+    throw Error(Error::kInvalid, "only a drain of `places` moves definitions");
   proto::DrainRecord drain;
+  drain.set_moves_definitions(request.move_definitions());
   drain.set_deadline_seconds(request.deadline_seconds());
   drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());
@@ -180,6 +183,8 @@ void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& req
   if (request.deadline_seconds() > 0 && open.state() == proto::DrainRecord::PAUSED)
     refuse("but is paused, and so meets no deadline", "resume");
   if (request.verify_full() && !gang.verify_full()) refuse("without --verify full", "cancel");
+  if (request.move_definitions() && !open.moves_definitions())
+    refuse("without --move-definitions", "cancel");
   if (request.dedup() > gang.dedup()) refuse("with more deduplication", "cancel");
   const auto is_allowed = [&](const std::string& rack) { return has(request.to(), rack); };
   if (is_routed(open)) return;

@@ -85,6 +85,8 @@ GuestState state_of(const ClusterView& cluster, const GuestRecord& guest) {
   const RackLinks& racks = cluster.racks;
   const std::string& host = guest.owner();
   const auto state = guest.state() == GuestRecord::RUNNING ? guest.starting() : guest.state();
+  if (guest.definition().libvirt().is_shut_off())
+    return {"stopped", "its definition is being moved"};
   if (state == GuestRecord::STOPPED || state == GuestRecord::FAILED) return {state_name(state)};
   // The record follows at once, unless the hosts dispute the store.
   if (std::string proof = loss_of(cluster, guest); !proof.empty()) {

@@ -40,6 +40,8 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
                     drain.return_to_size() + drain.prefer_size();
   if (names > 0 || drain.deadline_seconds() != 0)
     throw Error(Error::kInvalid, "a roll's `drain` must name no place, guest or deadline");
+  if (drain.move_definitions())
+    throw Error(Error::kInvalid, "a roll moves no definitions, since its racks come back");
   drain.add_places(request.racks(0));
   draft_drain(cluster.records, cluster.settings, drain);
   if (request.has_stage_cap_bits_per_second()) {

@@ -134,6 +134,7 @@ proto::GuestDefinition definition_for_verdict(const GuestRecord& guest) {
   definition.clear_libvirt();
   definition.mutable_libvirt()->set_uuid(guest.definition().libvirt().uuid());
   definition.mutable_libvirt()->set_name(guest.definition().libvirt().name());
+  definition.mutable_libvirt()->set_is_shut_off(guest.definition().libvirt().is_shut_off());
   return definition;
 }
 

@@ -140,7 +140,8 @@ Effect end_arrival(GuestRecord guest, const ChangeGuest::Report& report, int64_t
   guest.mutable_uncommitted()->mutable_move()->set_held_us(report.held_us());
   guest.mutable_uncommitted()->mutable_move()->set_pause_end_unseen(report.pause_end_unseen());
   if (never_ran) return undo_handover(guest, report.reason(), unix_ms);
-  if (report.what() == ChangeGuest::Report::DIED_ON_ARRIVAL) {
+  if (report.what() == ChangeGuest::Report::DIED_ON_ARRIVAL &&
+      !guest.definition().libvirt().is_shut_off()) {
     guest.set_state(GuestRecord::STOPPED);
     const std::string reason = fmt::format("it ended as it arrived, and is shut off on {}: {}",
                                            guest.owner(), report.reason());

@@ -13,25 +13,6 @@ namespace fs = std::filesystem;
 
 using Chain = std::vector<Path>;  // an image, and then its backing files
 
-// Anybody may have written a header, and to read a pipe or a file of /proc is to wait for ever.
-std::optional<Qcow2Header> header_of(const Path& file) try {
-  const bool is_image = fs::is_block_file(file) || fs::file_size(file) > 0;
-  return is_image ? read_qcow2_header(file) : std::nullopt;
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-Chain chain_of(const Path& image) {
-  constexpr size_t kMaxDepth = 200;  // as in libvirt
-  Chain chain{image};
-  while (chain.size() < kMaxDepth) {
-    const auto header = header_of(chain.back());
-    if (!header || header->backing_file.empty()) break;
-    chain.push_back(header->backing_file);
-  }
-  return chain;
-}
-
 bool has_file(std::span<const Path> files, const Path& wanted) {
   const auto id = file_id(wanted);
   return id && std::ranges::count(files, id, file_id) != 0;

@@ -18,6 +18,7 @@
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
 #include "libvirt/inventory/listing.h"
+#include "libvirt/inventory/shut_off.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/instances.h"
 #include "libvirt/migration/leftovers.h"
@@ -269,6 +270,29 @@ class Host final : public guest::DomainHost {
           "gangway", kMetadataUri,
           VIR_DOMAIN_AFFECT_LIVE | (persistent ? VIR_DOMAIN_AFFECT_CONFIG : 0)));
     });
+  }
+
+  // ---- The move of a domain that is shut off
+
+  std::optional<Description> describe_shut_off(const std::string& uuid) override {
+    return connection_.call("describing a domain", "description of " + uuid,
+                            [=, host = settings_.host](virConnectPtr to) {
+                              return libvirt::describe(to, uuid, host, Wanted::kShutOff);
+                            });
+  }
+
+  proto::DomainFiles read_files(const std::string& uuid) override {
+    return connection_.call("reading a domain's files", uuid,
+                            [=](virConnectPtr to) { return read_domain_files(to, uuid); });
+  }
+
+  void define_shut_off(const proto::MoveFile& move, const proto::DomainFiles& files) override {
+    connection_.call("defining a domain", move.guest().libvirt().uuid(),
+                     [=, allowed = allowed_for(move.saved())](virConnectPtr to) {
+                       libvirt::define_shut_off(to, move.guest().libvirt(), move.saved(), files,
+                                                allowed);
+                       libvirt::park_autostart(move.guest().libvirt().name());
+                     });
   }
 
   // ---- The fence

@@ -8,6 +8,7 @@
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
+#include "libvirt/inventory/shut_off.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/variables_file.h"
 
@@ -27,8 +28,10 @@ struct Versions {
 void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
                const std::string& own_host, proto::LibvirtDomain& domain) {
   Needs host(connection);
-  std::set<std::string> needs = host.of(xml.live);
-  if (xml.live.select_node("memoryBacking/hugepages|memoryBacking/source[@type='file']|devices/"
+  std::set<std::string> needs =
+      domain.is_shut_off() ? needs_for_same_files(connection, xml.live) : host.of(xml.live);
+  if (!domain.is_shut_off() &&
+      xml.live.select_node("memoryBacking/hugepages|memoryBacking/source[@type='file']|devices/"
                            "memory/source/pagesize")) {
     for (const auto& [page_bytes, bytes] : huge_pages_of(find_process(domain)).bytes)
       needs.insert(fmt::format("huge {} {}", page_bytes, bytes));
@@ -89,15 +92,18 @@ std::vector<DomainHost::Listed> list(virConnectPtr connection) {
 }
 
 std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid,
-                                                const std::string& own_host) {
+                                                const std::string& own_host, Wanted wanted) {
+  const bool is_shut_off = wanted == Wanted::kShutOff;
   const DomainHandle domain = find_domain(connection, uuid);
   const Motion motion = domain ? motion_of(domain) : Motion::kShutOff;
-  if (motion == Motion::kShutOff || motion == Motion::kArriving) return std::nullopt;
+  if (!domain || (motion == Motion::kShutOff) != is_shut_off || motion == Motion::kArriving)
+    return std::nullopt;
   const std::string name = virDomainGetName(domain.get());
   DomainHost::Description found{.stamp = stamp_of(name)};
   const std::string live_text = xml_of(domain);
   const pugi::xml_document live = parse_xml(live_text);
-  if (!live.first_child().attribute("id")) return std::nullopt;  // it has just stopped
+  // It may have just stopped or started.
+  if (!live.first_child().attribute("id") != is_shut_off) return std::nullopt;
   found.definition = read_definition(live.first_child());
   found.saved.set_persistent(is_defined(domain));
   found.saved.set_autostart(found.stamp.autostart && has_autostart(domain));
@@ -111,6 +117,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
       parse_xml(with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), live_text));
 
   proto::LibvirtDomain& described = *found.definition.mutable_libvirt();
+  described.set_is_shut_off(is_shut_off);
   described.set_is_transient(!found.saved.persistent());
   const auto add_obstacle = [&](const std::string& reason) {
     if (described.obstacle().empty()) described.set_obstacle(reason);
@@ -119,7 +126,9 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     add_obstacle("it has too many checkpoints to take along; delete the oldest");
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0)
     add_obstacle("it has snapshots, which libvirt does not migrate");
-  if (motion != Motion::kRuns && !has_lasting_job(name))
+  if (is_shut_off && check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0)
+    add_obstacle("its memory is in a managed save on its host; `virsh start` it, and it can move");
+  if (!is_shut_off && motion != Motion::kRuns && !has_lasting_job(name))
     add_obstacle(why_variables_stay(offered.first_child()));
   try {
     add_needs(connection, {live.first_child(), offered.first_child(), next.first_child()},

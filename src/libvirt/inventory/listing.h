@@ -9,8 +9,10 @@ namespace gangway::libvirt {
 
 guest::DomainHost::Motion motion_of(const DomainHandle& domain);
 std::vector<guest::DomainHost::Listed> list(virConnectPtr connection);
+enum class Wanted { kActive, kShutOff };
 std::optional<guest::DomainHost::Description> describe(virConnectPtr connection,
                                                        const std::string& uuid,
-                                                       const std::string& own_host);
+                                                       const std::string& own_host,
+                                                       Wanted wanted = Wanted::kActive);
 
 }  // namespace gangway::libvirt

@@ -6,6 +6,7 @@
 #include "libvirt/checks/own_files.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/qcow2.h"
 #include "libvirt/storage/variables_file.h"
 #include "page/compression.h"
 
@@ -19,17 +20,6 @@ constexpr char kContent[] = "variables";
 constexpr size_t kMaxBytes = 8 * kMiB;  // OVMF's has 528 KiB
 
 Path path_in(std::string_view xml) { return variables_file_of(parse_xml(xml).child("domain")); }
-
-// QEMU would open the file that such a header names.
-void check_names_no_file(std::string_view content) {
-  constexpr size_t kBackingFileAt = 8, kFeaturesEnd = 80;
-  constexpr char kHasDataFile = 1 << 2;
-  if (!content.starts_with("QFI\xfb")) return;
-  if (content.size() < kFeaturesEnd || load<uint64_t>(&as_bytes(content)[kBackingFileAt]) != 0 ||
-      (content[kFeaturesEnd - 1] & kHasDataFile) != 0) {
-    throw Error(Error::kCorrupt, "the image of its firmware variables names another file");
-  }
-}
 
 // This runs as root, and the source may have put a link in the file's place since its check. So it
 // returns false, and writes nothing, unless `path` is still a file's real name.

@@ -49,4 +49,35 @@ std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
   throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
 }
 
+// Anybody may have written a header, and to read a pipe or a file of /proc is to wait for ever.
+std::optional<Qcow2Header> header_of(const Path& file) try {
+  const bool is_image =
+      std::filesystem::is_block_file(file) || std::filesystem::file_size(file) > 0;
+  return is_image ? read_qcow2_header(file) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+std::vector<Path> chain_of(const Path& image) {
+  constexpr size_t kMaxDepth = 200;  // as in libvirt
+  std::vector<Path> chain{image};
+  while (chain.size() < kMaxDepth) {
+    const auto header = header_of(chain.back());
+    if (!header || header->backing_file.empty()) break;
+    chain.push_back(header->backing_file);
+  }
+  return chain;
+}
+
+// QEMU would open the file that such a header names.
+void check_names_no_file(std::string_view content) {
+  constexpr size_t kBackingFileAt = 8, kFeaturesEnd = 80;
+  constexpr char kHasDataFile = 1 << 2;
+  if (!content.starts_with("QFI\xfb")) return;
+  if (content.size() < kFeaturesEnd || load<uint64_t>(&as_bytes(content)[kBackingFileAt]) != 0 ||
+      (content[kFeaturesEnd - 1] & kHasDataFile) != 0) {
+    throw Error(Error::kCorrupt, "the image of its firmware variables names another file");
+  }
+}
+
 }  // namespace gangway::libvirt

@@ -14,5 +14,10 @@ struct Qcow2Header {
 
 // Nothing if the file is no such image. It blocks, and throws Error if it cannot read the file.
 std::optional<Qcow2Header> read_qcow2_header(const Path& image);
+std::optional<Qcow2Header> header_of(const Path& file);  // the same, but it throws nothing
+std::vector<Path> chain_of(const Path& image);           // it, and then its backing files
+
+// For an image of firmware variables from another host. Throws Error::kCorrupt.
+void check_names_no_file(std::string_view content);
 
 }  // namespace gangway::libvirt

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "agent/guest_reconciler.h"
+#include "proto/definitions.pb.h"
+
+namespace gangway::agent {
+
+// Runs this host's end of the move of a shut-off domain's definition: see proto/definitions.proto.
+// It only gets as far as the handover. The Settler does the rest, as after a crash. It lives as
+// long as the loop runs. Loop only.
+class DefinitionMoves {
+ public:
+  DefinitionMoves(move::Host& host, GuestReconciler& reconciler, DomainMoves& domains)
+      : host_(host), reconciler_(reconciler), domains_(domains) {}
+
+  void route(net::Router& router, const bool& is_ready);  // as in Moves
+
+ private:
+  Task<proto::Done> with_lock(std::string guest, Task<> steps);
+  Task<> leave(proto::MoveOrder order);
+  Task<> send_files(const proto::MoveOrder& order, const DomainMoves::Leaving& leaving);
+  Task<> arrive(proto::TakeDefinition request, Buffer payload, std::string source);
+
+  move::Host& host_;
+  GuestReconciler& reconciler_;
+  DomainMoves& domains_;
+};
+
+}  // namespace gangway::agent

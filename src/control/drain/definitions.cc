@@ -1,0 +1,252 @@
+#include "control/drain/definitions.h"
+
+#include "control/drain/tombstone.h"
+#include "ledger/rules/domains.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/questions.h"
+#include "proto/definitions.pb.h"
+
+namespace gangway::control {
+namespace {
+
+using Domain = Definitions::Domain;
+
+constexpr size_t kAtOnce = 8;
+constexpr size_t kMaxHostsAsked = 32;
+constexpr int kMaxListed = 500;  // they go into the drain's record
+// The waits between them add up to 31 s, which outlasts a restart of a daemon.
+constexpr int kMaxAttempts = 6;
+constexpr Duration kQuestionTimeout = 15s;
+constexpr Duration kMoveTimeout = 90s;
+constexpr Duration kSettleWait = 20s;
+
+// A definition that a host which stays has too is only a spare, and is not moved.
+std::vector<Domain> shut_off_domains(const ClusterView& cluster, const proto::DrainRecord& drain) {
+  const auto is_drained = [&](const auto& host) { return cluster.records.covers(drain, host); };
+  std::vector<Domain> domains;
+  for (const std::string& host : cluster.records.hosts_in(drain)) {
+    const Listing& listing = cluster.inventory.listing(host);
+    for (const auto& [uuid, domain] : listing.domains) {
+      if (!listing.has_process_of(uuid) &&
+          std::ranges::all_of(cluster.inventory.owners_of(uuid), is_drained)) {
+        domains.push_back({host, uuid, domain.name});
+      }
+    }
+  }
+  return domains;
+}
+
+template <typename Reply, typename Request>
+Task<Reply> call_host(ClusterView& cluster, std::string host, Request request, Duration timeout) {
+  if (!cluster.racks.live(host)) throw Error(Error::kUnknown, "{} is unreachable", host);
+  const auto connection =
+      co_await cluster.network.shared(host, cluster.ledger.hosts.find(host)->address());
+  co_return co_await connection->template call<Reply>(request, timeout);
+}
+
+// This and the next throw Error::kInvalid if another attempt would be in vain.
+Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
+  if (!cluster.records.has_libvirt(domain.host))
+    throw Error(Error::kInvalid, "its host has no libvirt_uri in its configuration");
+  for (const std::string& other : cluster.inventory.owners_of(domain.uuid)) {
+    if (other != domain.host)
+      throw Error(Error::kConflict, "{} has a definition of it too; undefine one of them", other);
+  }
+  proto::DescribeShutOff request;
+  request.set_uuid(domain.uuid);
+  auto guest =
+      co_await call_host<proto::GuestDefinition>(cluster, domain.host, request, kQuestionTimeout);
+  ledger::check_domain(guest);
+  if (guest.libvirt().uuid() != domain.uuid)
+    throw Error(Error::kInvalid, "its host described another");
+  if (!guest.libvirt().manager().empty())
+    throw Error(Error::kInvalid, "{} manages it", guest.libvirt().manager());
+  if (!guest.libvirt().obstacle().empty())
+    throw Error(Error::kInvalid, "{}", guest.libvirt().obstacle());
+  co_return guest;
+}
+
+// Those on which it could be started now come first, and then those with most memory to spare.
+std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                   const proto::GuestDefinition& guest,
+                                   const Definitions::Given& given, const Names& failed) {
+  std::vector<std::tuple<bool, bool, double, std::string>> ranked;
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    if (!cluster.takes_guests(host) || cluster.records.covers(drain, host) ||
+        !stored.record.has_libvirt() || stored.record.memory_bytes() < guest.memory_bytes() ||
+        !(drain.to().empty() || has(drain.to(), stored.record.rack()))) {
+      continue;
+    }
+    ranked.emplace_back(failed.contains(host), !cluster.fits(guest, host),
+                        1.0 * value_at(given, host) - cluster.free_memory(host), host);
+  }
+  std::ranges::sort(ranked);
+  std::vector<std::string> hosts(std::min(ranked.size(), kMaxHostsAsked));
+  for (size_t i = 0; i < hosts.size(); ++i) hosts[i] = std::get<std::string>(ranked[i]);
+  return hosts;
+}
+
+Task<std::string> choose_host(ClusterView& cluster, std::vector<std::string> hosts,
+                              proto::GuestDefinition guest, Definitions::Given& given) {
+  std::vector<std::string> needs = ledger::needs_to_ask(guest.libvirt());
+  needs.push_back(ledger::need_of_name(guest.libvirt()));
+  Error refusal(Error::kInvalid, "no permitted host with libvirt is live and large enough");
+  for (const std::string& host : hosts) {
+    given[host] += guest.memory_bytes();  // at once, since others are choosing too
+    const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
+    if (unmet && std::ranges::all_of(*unmet, &std::string::empty)) co_return host;
+    given[host] -= guest.memory_bytes();
+    if (!unmet) {
+      refusal = Error(Error::kUnknown, "{} has not said whether it could run it", host);
+    } else if (refusal.kind() == Error::kInvalid) {
+      refusal = Error(Error::kInvalid, "no host could run it: {} {}", host,
+                      *std::ranges::find_if_not(*unmet, &std::string::empty));
+    }
+  }
+  throw Error(refusal);
+}
+
+api::Straggler entry_of(const Domain& domain, const std::string& reason) {
+  api::Straggler entry;
+  entry.set_guest(domain.name);
+  entry.set_source(domain.host);
+  entry.set_reason(excerpt(reason));
+  return entry;
+}
+
+}  // namespace
+
+Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
+                                         Time deadline) {
+  std::vector<Domain> domains = shut_off_domains(cluster, drain);
+  domains.resize(std::min<size_t>(domains.size(), kMaxListed));
+  DefinitionList list;
+  for (const Domain& domain : domains)
+    *list.Add() = entry_of(domain, "the dry run had no time for it");
+  Definitions::Given given;
+  co_await for_each_index(domains.size(), kAtOnce, [&](size_t i) -> Task<> {
+    if (now() > deadline) co_return;
+    try {
+      const proto::GuestDefinition guest = co_await describe(cluster, domains[i]);
+      const std::vector<std::string> hosts = hosts_for(cluster, drain, guest, given, {});
+      list[i].set_destination(co_await choose_host(cluster, hosts, guest, given));
+      list[i].clear_reason();
+    } catch (const Error& error) {
+      list[i] = entry_of(domains[i], error.what());
+    }
+  });
+  co_return list;
+}
+
+bool Definitions::step() {
+  if (moving_.is_running()) return true;
+  if (!state_.record.moves_definitions() || state_.record.state() != proto::DrainRecord::RUNNING)
+    return false;
+  std::vector<Domain> domains = shut_off_domains(cluster_, state_.record);
+  std::erase_if(domains, [&](const Domain& domain) { return ended_.contains(domain); });
+  if (domains.empty()) return false;
+  state_.start_task("moving definitions",
+                    moving_.run(0s, [this, domains] { return move_all(domains); }));
+  return true;
+}
+
+Task<> Definitions::move_all(std::vector<Domain> domains) {
+  state_.awaited_on_hosts = "the definitions of its shut-off domains to move";
+  co_await for_each_index(domains.size(), kAtOnce, [&](size_t i) { return move(domains[i]); });
+  state_.awaited_on_hosts.clear();
+}
+
+Task<> Definitions::move(Domain domain) {
+  Names failed_hosts;
+  for (int attempt = 1;
+       state_.record.state() == proto::DrainRecord::RUNNING && !cluster_.term.over(); ++attempt) {
+    const auto error = co_await try_await(try_to_move(domain, failed_hosts));
+    if (!error || error->kind() == Error::kInvalid || attempt == kMaxAttempts) {
+      ended_[domain] = error ? error->what() : "";
+      state_.stall.restart(now());
+      co_return;
+    }
+    co_await try_await(
+        cluster_.term.until([&] { return state_.record.state() != proto::DrainRecord::RUNNING; },
+                            1s * (1 << (attempt - 1))));
+  }
+}
+
+Task<> Definitions::try_to_move(const Domain& domain, Names& failed_hosts) {
+  // An attempt that has seemed to fail may have been committed since.
+  const Listing& listing = cluster_.inventory.listing(domain.host);
+  if (listing.domains.contains(domain.uuid) ? listing.has_process_of(domain.uuid)
+                                            : cluster_.inventory.knows(domain.host))
+    co_return;
+  const proto::GuestDefinition guest = co_await describe(cluster_, domain);
+  const auto hosts = hosts_for(cluster_, state_.record, guest, given_, failed_hosts);
+  const std::string host = co_await choose_host(cluster_, hosts, guest, given_);
+  failed_hosts.insert(host);
+  const std::string rack = cluster_.records.rack_of(host);
+  state_.use_rack(rack);
+  co_await cluster_.term.until(
+      [&] {
+        return cluster_.racks.expects(rack, state_.id(), state_.record.cap_bits_per_second());
+      },
+      kQuestionTimeout);
+  cluster_.next_order =
+      std::max(cluster_.next_order, now()) + from_seconds(1 / cluster_.moves_a_second);
+  co_await sleep(cluster_.next_order - now());
+
+  const proto::HostRecord& destination = value_at(cluster_.ledger.hosts.all(), host).record;
+  proto::MoveOrder order;
+  order.set_id(random_id());
+  order.set_gang(state_.id());
+  order.set_guest(cluster_.records.guest(guest.name()) == nullptr
+                      ? guest.name()
+                      : ledger::unique_name(guest.libvirt()));
+  order.set_uuid(domain.uuid);
+  order.set_domain_digest(guest.libvirt().digest());
+  order.set_source(domain.host);
+  order.set_destination(host);
+  order.set_destination_rack(destination.rack());
+  order.set_destination_address(destination.address());
+  order.set_term(cluster_.term.number());
+  ledger::sign_order(state_.record, order);
+  co_await carry_out(order);
+}
+
+Task<> Definitions::carry_out(proto::MoveOrder order) {
+  proto::MoveDefinition request;
+  *request.mutable_order() = order;
+  const auto error =
+      co_await try_await(call_host<proto::Done>(cluster_, order.source(), request, kMoveTimeout));
+  if (error) {
+    co_await write_tombstone(cluster_, order);
+    throw Error(*error);
+  }
+  const auto record = [&]() -> const proto::MoveRecord& {
+    return value_at(cluster_.ledger.moves.all(), ledger::move_name(order.id())).record;
+  };
+  co_await cluster_.term.until(
+      [&] { return record().has_domain() && record().domain().unsettled().empty(); }, kSettleWait);
+  if (record().outcome() == proto::MoveRecord::COMMITTED) co_return;
+  throw Error(Error::kUnknown, "{}",
+              record().reason().empty() ? "its move has not ended" : record().reason());
+}
+
+void Definitions::add_to(api::Drain& summary) const {
+  if (!state_.record.moves_definitions()) return;
+  for (const Domain& domain : shut_off_domains(cluster_, state_.record)) {
+    const std::string& reason = value_at(ended_, domain);
+    if (summary.definitions_size() == kMaxListed) return;
+    *summary.add_definitions() =
+        entry_of(domain, reason.empty() ? "the drain ended first" : reason);
+  }
+  for (const std::string& name : cluster_.records.moves_of(definitions_of(state_.id()))) {
+    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    if (move.outcome() != proto::MoveRecord::COMMITTED || summary.definitions_size() == kMaxListed)
+      continue;
+    api::Straggler& entry = *summary.add_definitions();
+    entry.set_guest(excerpt(move.domain().definition().libvirt().name()));
+    entry.set_source(move.source());
+    entry.set_destination(move.destination());
+  }
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "control/drain/drain_state.h"
+
+namespace gangway::control {
+
+// Each is as in api::Drain::definitions.
+using DefinitionList = google::protobuf::RepeatedPtrField<api::Straggler>;
+
+// Where a drain would put the definitions of its hosts' shut-off domains.
+Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
+                                         Time deadline);
+
+// Moves those definitions, if the drain has been asked to, once its guests have left. The ledger
+// has each move, so a new coordinator only has to look at what is still there. Loop only.
+class Definitions {
+ public:
+  explicit Definitions(DrainState& state) : state_(state) {}
+
+  // For a drain that has nothing else to wait for. Returns whether it is to wait for this.
+  bool step();
+  void add_to(api::Drain& summary) const;
+
+  struct Domain {
+    std::string host, uuid, name;
+    auto operator<=>(const Domain&) const = default;
+  };
+  using Given = std::map<std::string, uint64_t>;  // by host: the memory of the domains that it gets
+
+ private:
+  Task<> move_all(std::vector<Domain> domains);
+  Task<> move(Domain domain);
+  Task<> try_to_move(const Domain& domain, Names& failed_hosts);
+  Task<> carry_out(proto::MoveOrder order);
+
+  DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  SoleTask moving_;
+  Given given_;
+  std::map<Domain, std::string> ended_;  // why each stays; empty if it has moved
+};
+
+}  // namespace gangway::control

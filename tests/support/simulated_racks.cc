@@ -394,8 +394,10 @@ Task<> SimulatedRacks::stage(Rack& from, proto::MoveOrder order) {
   if (!co_await try_await(
           awake(order.source()).ledger->check_staging(order.gang(), order.guest()))) {
     ++passes_;
-    while (hold_passes && is_listed()) co_await sleep(kSlice);
+    while (hold_passes && (is_listed() || winding_down)) co_await sleep(kSlice);
     --passes_;
+    for (const std::string& rack : {hosts_.at(order.source()).rack, order.destination_rack()})
+      highest_cap_of_passes[rack] = std::max(highest_cap_of_passes[rack], cap(rack));
     pass.mutable_pages()->set_wire_bytes(1);
     pass.set_outcome(is_listed() ? proto::StagePass::DONE : proto::StagePass::STOPPED);
   }

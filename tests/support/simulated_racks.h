@@ -92,7 +92,8 @@ class SimulatedRacks {
     const auto& gangs = racks_.at(rack).sync_request.gangs();
     return gangs.empty() ? 0 : gangs[0].cpu_cores();
   }
-  size_t passes() const { return passes_; }  // that are running
+  std::map<std::string, uint64_t> highest_cap_of_passes;  // by rack
+  size_t passes() const { return passes_; }               // that are running
   size_t moving() const { return moving_; }
   size_t max_moving() const { return max_moving_; }
   size_t tallies() const { return tallies_; }

@@ -328,7 +328,8 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
     const uint64_t old_cap = drain.cap_bits_per_second();
     const std::string done = apply_update(drain, request);
     const Reserves reserves(records_);
-    if (drain.cap_bits_per_second() != old_cap) reserves.check(drain);
+    if (drain.cap_bits_per_second() != old_cap)
+      reserves.check(is_staging(drain) ? as_drain(drain) : drain);
     // The racks that it copies replicas between have its cap too. Raising that only helps them.
     for (const std::string& rack : value_at(reconciler->cluster.replica_racks, request.id())) {
       if (drain.cap_bits_per_second() < old_cap) reserves.check(rack, drain.cap_bits_per_second());

@@ -47,7 +47,8 @@ std::vector<Passes::Ended> Passes::step(const proto::DrainRecord& staging,
   yields_to_.clear();
   passes_.remove_if([&](Pass& pass) {
     const bool is_wanted = is_open && pass.round == staging.staging().round();
-    const std::string drain = drain_in_the_way(pass, specs);
+    std::string drain = drain_that_uses(specs[pass.source_rack]);
+    if (drain.empty()) drain = drain_that_uses(specs[pass.order.destination_rack()]);
     const bool may_run =
         is_wanted && drain.empty() && staging.state() == proto::DrainRecord::RUNNING;
     if (!drain.empty()) yields_to_ = drain;
@@ -55,7 +56,7 @@ std::vector<Passes::Ended> Passes::step(const proto::DrainRecord& staging,
     if (!may_run && !pass.withdrawn) pass.withdrawn = now();
     const std::optional<StagePass> result = result_of(pass);
     if (!result) {
-      if (drain.empty() && is_staging(staging)) list(pass, staging.cap_bits_per_second(), specs);
+      list(pass, staging.cap_bits_per_second(), specs);
       return false;
     }
     ended.push_back({pass.order.guest(), pass.round, *result});
@@ -99,15 +100,16 @@ std::optional<StagePass> Passes::result_of(const Pass& pass) const {
   return {};
 }
 
-std::string Passes::drain_in_the_way(const Pass& pass,
-                                     const std::map<std::string, RackSpec>& specs) const {
-  for (const std::string* rack : {&pass.source_rack, &pass.order.destination_rack()}) {
-    for (const proto::Gang& gang : value_at(specs, *rack).gangs) {
-      const proto::DrainRecord& drain = value_at(cluster_.ledger.drains.all(), gang.id()).record;
-      if (!gang.is_staging() && drain.state() != proto::DrainRecord::PAUSED) return gang.id();
-    }
+std::string Passes::drain_that_uses(const RackSpec& rack) const {
+  for (const proto::Gang& gang : rack.gangs) {
+    const proto::DrainRecord& drain = value_at(cluster_.ledger.drains.all(), gang.id()).record;
+    if (!gang.is_staging() && drain.state() != proto::DrainRecord::PAUSED) return gang.id();
   }
   return "";
+}
+
+void Passes::hold_cap(uint64_t cap, RackSpec& rack) const {
+  if (drain_that_uses(rack).empty()) rack.lower_cap(cap);
 }
 
 // The cap holds for a pass that has been withdrawn too, until its last pages have crossed.
@@ -115,8 +117,8 @@ void Passes::list(Pass& pass, uint64_t cap, std::map<std::string, RackSpec>& spe
   proto::MoveOrder& order = pass.order;
   RackSpec& from = specs[pass.source_rack];
   RackSpec& to = specs[order.destination_rack()];
-  from.lower_cap(cap);
-  to.lower_cap(cap);
+  hold_cap(cap, from);
+  hold_cap(cap, to);
   to.senders.insert(pass.source_rack);
   if (order.id() == 0 && value_at(ordered_from_, pass.source_rack) < kOrdersForRack &&
       value_at(ordered_from_, order.source()) < kOrdersForHost &&

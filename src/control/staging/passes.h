@@ -26,6 +26,8 @@ class Passes {
   std::vector<Ended> step(const proto::DrainRecord& staging,
                           std::map<std::string, RackSpec>& specs);
 
+  void hold_cap(uint64_t cap, RackSpec& rack) const;  // unless a drain uses that rack
+
   bool empty() const { return passes_.empty(); }
   size_t running() const;
   double seconds_left(uint64_t cap) const;                     // by the plan
@@ -41,8 +43,7 @@ class Passes {
 
   std::string why_impossible(const Pass& pass) const;
   std::optional<proto::StagePass> result_of(const Pass& pass) const;
-  std::string drain_in_the_way(const Pass& pass,
-                               const std::map<std::string, RackSpec>& specs) const;
+  std::string drain_that_uses(const RackSpec& rack) const;
   void list(Pass& pass, uint64_t cap, std::map<std::string, RackSpec>& specs);
 
   ClusterView& cluster_;

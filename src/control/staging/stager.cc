@@ -39,6 +39,9 @@ void Stager::step(std::map<std::string, RackSpec>& specs) {
                                                             : cluster_.records.rack_of(place));
     for (const std::string& rack : racks) {
       specs[rack].gangs.push_back(current.gang());
+      // An earlier coordinator's passes may still be sending while this one plans.
+      if (passes_.empty() && !is_ready(staging))
+        passes_.hold_cap(current.cap_bits_per_second(), specs[rack]);
       if (!uplinks_at_start_.contains(rack)) uplinks_at_start_[rack] = cluster_.racks.uplink(rack);
     }
     if (passes_.running() == 0) forecast_.rebase();

@@ -115,12 +115,14 @@ TEST_F(StagingTest, ADryRunSeesLostPagesAndAGuestStaysInItsStagedRack) {
   });
 }
 
-TEST_F(StagingTest, ANewCoordinatorEndsTheRound) {
+TEST_F(StagingTest, ANewCoordinatorEndsTheRoundWithinItsCap) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await hold(staging_of("r1"));
     co_await depose();
+    co_await eventually([&] { return racks_->highest_cap_of_passes.contains("r1"); });
     racks_->hold_passes = false;
     EXPECT_EQ((co_await until_ready(staging)).staged().staged_guests(), 12);
+    EXPECT_EQ(racks_->highest_cap_of_passes["r1"], kLowCap);
   });
 }
 

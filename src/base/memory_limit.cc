@@ -1,9 +1,16 @@
 #include "base/memory_limit.h"
 
-#include <algorithm>
-#include <fstream>
+#include <fcntl.h>
+#include <malloc.h>
 
+#include <algorithm>
+#include <sstream>
+
+#include "base/file.h"
 #include "base/units.h"
+
+// jemalloc's. It is null in a program that uses another allocator.
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
 
 namespace gangway {
 namespace {
@@ -22,8 +29,26 @@ Time next_look;
 
 uint64_t private_memory_bytes() {
   uint64_t size = 0, resident = 0, shared = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
+  static const File counters(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  std::ignore = ::pread(counters.descriptor(), text.data(), text.size() - 1, 0);
+  std::istringstream(text.data()) >> size >> resident >> shared;
   return (resident - shared) * kPageSize;
+}
+
+// jemalloc 5.3 makes its first arena before it reads `malloc_conf`, which covers the others.
+void keep_freed_memory() {
+  size_t never = SIZE_MAX;
+  if (mallctl != nullptr)
+    mallctl("arena.0.oversize_threshold", nullptr, nullptr, &never, sizeof never);
+}
+
+void release_freed_memory() {
+  if (mallctl != nullptr) {
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // 4096 stands for all arenas
+  } else {
+    malloc_trim(0);
+  }
 }
 
 void limit_queues_by(uint64_t process_bytes) { process_limit = process_bytes; }

@@ -11,6 +11,11 @@ namespace gangway {
 
 // What this process holds by itself, without files and guests' memory that it maps.
 uint64_t private_memory_bytes();
+// Has the allocator keep freed memory for some seconds. By default any 8 MiB of freed buffers that
+// touch would go back to the kernel at once, only to be faulted in again.
+void keep_freed_memory();
+// Gives freed memory back to the kernel, so that it is not taken for memory in use.
+void release_freed_memory();
 
 void limit_queues_by(uint64_t process_bytes);  // at first there is no limit
 

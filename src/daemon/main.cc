@@ -7,14 +7,15 @@
 #include <CLI/Formatter.hpp>
 #include <csignal>
 
+#include "base/memory_limit.h"
 #include "daemon/roles.h"
 
 #include <boost/asio/signal_set.hpp>
 
 // jemalloc's settings. Buffers of up to a megabyte are made on one thread and freed on another,
 // thousands a second. What a drain used goes back to the guests within ten seconds. Each message
-// borrows a buffer of TLS for a moment, which a thread's cache must be able to hold. By default
-// any 8 MiB of freed buffers that touch would go back at once, only to be faulted in again.
+// borrows a buffer of TLS for a moment, which a thread's cache must be able to hold. For the last
+// setting, see keep_freed_memory().
 extern "C" const char* const malloc_conf =
     "narenas:2,background_thread:true,max_background_threads:1,tcache_max:163840,"
     "tcache_nslots_large:4,oversize_threshold:0";
@@ -80,6 +81,7 @@ void serve(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace gangway;
+  keep_freed_memory();
   daemon::Options options;
   CLI::App app("Gangway's daemon: a guest host or a control host, as its configuration says.",
                "gangwayd");

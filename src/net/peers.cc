@@ -1,12 +1,8 @@
 #include "net/peers.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "base/memory_limit.h"
-
-// jemalloc's. It is null in a program that uses another allocator.
-extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
 
 namespace gangway::net {
 namespace {
@@ -14,15 +10,6 @@ namespace {
 constexpr Duration kFloodLingers = 30s;    // its calls go on waiting after their connections closed
 constexpr Duration kShortForCertain = 3s;  // a flood is noticed far sooner
 constexpr Duration kRevocationCheck = 2s;
-
-// Gives freed memory back to the kernel, so that it is not taken for memory in use.
-void release_freed_memory() {
-  if (mallctl != nullptr) {
-    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // 4096 stands for all arenas
-  } else {
-    malloc_trim(0);
-  }
-}
 
 }  // namespace
 

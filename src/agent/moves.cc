@@ -158,13 +158,15 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   if (record->definition().has_libvirt())
     session->cache().note_arrival(record->definition().memory_bytes(), request.intake());
   std::shared_ptr<move::ArrivingPages> pages;
-  const auto take_pages = [&](const auto&... of_sink) {
+  const auto take_pages = [&](std::unique_ptr<move::GuestSink> sink) {
     pages = std::make_shared<move::ArrivingPages>(host_.member, session, source, *record,
-                                                  std::make_unique<move::GuestSink>(of_sink...));
+                                                  std::move(sink));
     source->state<std::weak_ptr<move::ArrivingPages>>() = pages;
   };
   if (request.pages() > 0 && guests_.could_take(record->definition(), request.pages())) {
-    take_pages(record->definition(), request.pages());
+    // To clear its table would hold up the pauses of other guests.
+    take_pages(co_await blocking().run(
+        [&] { return std::make_unique<move::GuestSink>(record->definition(), request.pages()); }));
     source->tell(proto::TakesOffers());
   }
   Instance local_guest;
@@ -173,7 +175,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   const auto begin = [&]() -> Task<> {
     local_guest = co_await make_instance(*record, request.offer());
     guests_.note_life(*local_guest, *record);
-    if (!pages) take_pages(local_guest);
+    if (!pages) take_pages(std::make_unique<move::GuestSink>(local_guest));
     receiver = std::make_shared<move::DestinationMove>(
         host_, pages, local_guest, record->move(), guests_.directory_of(local_guest->instance()));
     begun = receiver->begin(request.zero_chunks());

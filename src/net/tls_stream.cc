@@ -89,7 +89,9 @@ BIO* TlsStream::ciphertext_of(TlsStream* stream) {
 // OpenSSL can read ahead too, but would then move all the rest for each record.
 int TlsStream::receive(MutableBytes into) {
   if (received_.empty()) {
-    const Buffer room(kReadAhead);
+    // A busy loop leaves all but the start of a frame to a thread.
+    const Buffer room(offloaded_ || !traffic.is_heavy() ? kReadAhead
+                                                        : kRecordSize + kRecordOverhead);
     const ssize_t count = ::recv(socket_.native_handle(), room.data(), room.size(), 0);
     if (count <= 0) return static_cast<int>(count);
     received_ = room.slice(0, count);

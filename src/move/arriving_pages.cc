@@ -7,8 +7,8 @@
 namespace gangway::move {
 namespace {
 
-// Four moves fill 2 Gbps with so many for as long as libvirt takes. Each is copied twice more.
-constexpr size_t kMaxEarlyBytes = 128 * kMiB;
+// Four moves fill 4 Gbps with so many for as long as libvirt takes. Each is copied twice more.
+constexpr size_t kMaxEarlyBytes = 256 * kMiB;
 
 // For a move that has ended. Its source may have frozen, while other moves wait for the pages that
 // were claimed for it. But the pages of a move that was only cancelled are worth waiting for.

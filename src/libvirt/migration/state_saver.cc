@@ -1,5 +1,7 @@
 #include "libvirt/migration/state_saver.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -21,6 +23,11 @@ constexpr size_t kNarrowSocketBytes = 24 * kKiB;
 constexpr size_t kNarrowestSocketBytes = 6 * kKiB;
 // On the return path: the destination has loaded everything. Only then does Perform return.
 constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
+
+bool has_switchover_ack(const std::string& cookie) {
+  return absl::StrContains(absl::StrReplaceAll(cookie, {{"\"", "'"}}),
+                           "<cap name='switchover-ack' auto='yes'");
+}
 
 // The thread may outlive its caller, if libvirtd hangs.
 std::future<std::string> perform(const std::shared_ptr<SourceJob>& job,
@@ -57,6 +64,8 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
     : job_(std::move(job)),
       socket_(std::make_shared<StreamSocket>(directory)),
       performed_(perform(job_, socket_, prepared_cookie)),
+      waits_for_our_stop_(has_switchover_ack(job_->cookie()) &&
+                          has_switchover_ack(prepared_cookie)),
       filter_(memory_bytes) {}
 
 bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, bool is_suspended) {
@@ -67,8 +76,12 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     job_->set_downtime_limit(kDowntimeLimit);
     read_first_round(is_suspended);
     if (filter_.stage() != Stage::kRunning) return false;
-    // A narrow socket is slower, but QEMU cannot get far ahead in it, so less is left for later.
-    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+    // A narrow socket takes three times as long. But QEMU cannot get far ahead in it.
+    narrow_ = [=, this] {
+      socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+    };
+    if (waits_for_our_stop_ && !is_suspended) return true;
+    std::exchange(narrow_, nullptr)();
     read_first_round(is_suspended);
     return filter_.stage() == Stage::kRunning;
   } catch (const Error& error) {
@@ -164,6 +177,8 @@ void StateSaver::read_to_end() {
     std::optional<uint64_t> written_when_released;
     for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
       filter_.feed(bytes);
+      if (narrow_ && filter_.has_caught_up() && filter_.stage() == Stage::kRunning)
+        std::exchange(narrow_, nullptr)();
       publish_progress(/*has_ended=*/false);
       if (filter_.stage() == Stage::kRunning && filter_.is_idle()) let_qemu_rest();
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {

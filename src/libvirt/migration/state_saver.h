@@ -81,7 +81,9 @@ class StateSaver {
   const std::shared_ptr<SourceJob> job_;
   const std::shared_ptr<StreamSocket> socket_;
   const std::shared_future<std::string> performed_;
-  StreamFilter filter_;  // only the thread that reads uses it, and the next
+  const bool waits_for_our_stop_;
+  StreamFilter filter_;           // only the thread that reads uses it, and the next two
+  std::function<void()> narrow_;  // the socket, if that is yet to be done
   bool was_held_ = false;
 
   mutable std::mutex mutex_;  // for the next three, and for setting suspending_

@@ -74,7 +74,7 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
     // limit after the job only if it is set after Perform has begun.
     job_->set_downtime_limit(kDowntimeLimit);
-    read_first_round(is_suspended);
+    read_first_round();
     if (filter_.stage() != Stage::kRunning) return false;
     // A narrow socket takes three times as long. But QEMU cannot get far ahead in it.
     narrow_ = [=, this] {
@@ -82,7 +82,7 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     };
     if (waits_for_our_stop_ && !is_suspended) return true;
     std::exchange(narrow_, nullptr)();
-    read_first_round(is_suspended);
+    read_first_round();
     return filter_.stage() == Stage::kRunning;
   } catch (const Error& error) {
     throw explain(error);
@@ -90,13 +90,13 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
 }
 
 // It stops where QEMU could not reach the end of the round, even if all the rest were zeros.
-void StateSaver::read_first_round(bool is_suspended) {
+void StateSaver::read_first_round() {
   const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage + kPagesInDowntime;
   const auto has_room = [&] { return filter_.pages_left_in_first_round() > reserve; };
   while (filter_.stage() == Stage::kHeader || (filter_.stage() == Stage::kRunning && has_room())) {
-    // QEMU may have written all of a nearly empty guest. That harms none that is suspended.
-    const bool is_careful = is_suspended && filter_.stage() == Stage::kHeader;
-    const std::string_view bytes = socket_->read(is_careful ? kKiB : SIZE_MAX);
+    // After one large read, the socket could take all the rest of a nearly empty guest.
+    const std::string_view bytes =
+        socket_->read(filter_.stage() == Stage::kHeader ? kKiB : SIZE_MAX);
     if (bytes.empty()) filter_.check_complete();
     filter_.feed(bytes);
   }

@@ -71,7 +71,7 @@ class StateSaver {
     Time last_running = now();  // when the stream last showed that the guest ran
   };
 
-  void read_first_round(bool is_suspended);
+  void read_first_round();
   void read_to_end();
   void let_qemu_rest();
   void hold_qemu();

@@ -49,6 +49,8 @@ def run(case, hosts=(1, 2), **options):
         status, verdict = int(bool(shown)), ("DEFECT: " if shown else "RIGHT: ") + verdict
     except Exception as error:
         traceback.print_exc()
+        for log in lab.layout.hosts.glob("r*/gangwayd.log"):
+            print(*(line for line in log.open(errors="replace") if "aborted: " in line))
         status, verdict = 2, f"COULD NOT SET UP: {error!r}"[:300]
     finally:
         with contextlib.suppress(Exception):

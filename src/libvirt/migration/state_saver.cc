@@ -180,7 +180,7 @@ void StateSaver::read_to_end() {
       if (narrow_ && filter_.has_caught_up() && filter_.stage() == Stage::kRunning)
         std::exchange(narrow_, nullptr)();
       publish_progress(/*has_ended=*/false);
-      if (filter_.stage() == Stage::kRunning && filter_.is_idle()) let_qemu_rest();
+      if (filter_.stage() == Stage::kRunning && filter_.has_been_idle()) let_qemu_rest();
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {
         hold_qemu();
         written_when_released = socket_->bytes_written();

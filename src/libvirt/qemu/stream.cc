@@ -38,6 +38,7 @@ constexpr uint32_t kRamVersion = 4;
 constexpr size_t kMaxHeaderBytes = kMiB;
 constexpr size_t kMaxBlocks = 1024;
 
+constexpr uint64_t kPagesInIdleRound = 32;
 constexpr uint64_t kPagesInShortRound = 2048;  // about 3 ms
 constexpr double kProgress = 0.8;              // of the pages of the round before
 
@@ -270,9 +271,10 @@ bool StreamFilter::read_footer(Cursor& in, uint64_t id) const {
 
 bool StreamFilter::read_end_of_section(Cursor& in) {
   if (!read_footer(in, ram_section_.value_or(0))) return false;
-  is_idle_ = !std::exchange(section_has_pages_, false) && stage_ == Stage::kRunning &&
-             pages_left_in_first_round() == 0;
-  has_caught_up_ |= is_idle_;
+  if (!std::exchange(section_has_pages_, false) && stage_ == Stage::kRunning &&
+      pages_left_in_first_round() == 0) {
+    has_caught_up_ = has_been_idle_ = true;
+  }
   if (stage_ == Stage::kHeader) {
     header_ += in.record();
     stage_ = Stage::kRunning;
@@ -304,12 +306,12 @@ void StreamFilter::count_page(uint64_t page) {
   if (page < next_page_) {
     has_caught_up_ |= pages_in_round_ <= kPagesInShortRound ||
                       (pages_in_last_round_ && pages_in_round_ > kProgress * *pages_in_last_round_);
+    has_been_idle_ |= pages_in_round_ <= kPagesInIdleRound;
     pages_in_last_round_ = std::exchange(pages_in_round_, 0);
   }
   next_page_ = page + 1;
   ++pages_in_round_;
   section_has_pages_ = true;
-  is_idle_ = false;
 }
 
 uint64_t StreamFilter::pages_left_in_first_round() const {

@@ -17,6 +17,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -57,7 +58,8 @@ class StreamFilter {
   uint64_t pages_left_in_first_round() const;
   // In kRunning: whether QEMU's rounds have become short, or no longer shrink.
   bool has_caught_up() const { return has_caught_up_; }
-  bool is_idle() const { return is_idle_; }  // it has just found nothing to send
+  // Whether QEMU has found next to nothing to send, since the last such call.
+  bool has_been_idle() { return std::exchange(has_been_idle_, false); }
 
   // At the end of the stream. Both throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
@@ -108,7 +110,7 @@ class StreamFilter {
   std::optional<uint64_t> pages_in_last_round_;
   bool has_caught_up_ = false;
   bool section_has_pages_ = false;
-  bool is_idle_ = false;
+  bool has_been_idle_ = false;
 
   std::string header_;  // all that is kept of the stream until its first page
   bool announces_switchover_ = false;

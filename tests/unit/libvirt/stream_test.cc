@@ -141,16 +141,18 @@ TEST(StreamFilter, FollowsQemusRounds) {
   }
 }
 
-TEST(StreamFilter, AnEmptySectionAfterTheFirstRoundShowsThatQemuIsIdle) {
+TEST(StreamFilter, AnEmptyOrVeryShortRoundShowsThatQemuIsIdle) {
   StreamFilter filter(QemuStream::kMemoryBytes);
   filter.feed(running().part().page("pc.ram", 0, 'a').close().part().close().bytes);
-  EXPECT_FALSE(filter.is_idle() || filter.has_caught_up());
+  EXPECT_FALSE(filter.has_been_idle() || filter.has_caught_up());
   filter.feed(QemuStream().part().page("pc.bios", 1, 'b').close().bytes);
-  EXPECT_FALSE(filter.is_idle() || filter.has_caught_up());
+  EXPECT_FALSE(filter.has_been_idle() || filter.has_caught_up());
   filter.feed(QemuStream().part().close().bytes);
-  EXPECT_TRUE(filter.is_idle() && filter.has_caught_up());
+  EXPECT_TRUE(filter.has_been_idle() && filter.has_caught_up());
   filter.feed(QemuStream().part().page("pc.ram", 0, 'c').bytes);
-  EXPECT_FALSE(filter.is_idle());
+  EXPECT_TRUE(filter.has_been_idle());
+  filter.feed(QemuStream().page("", 1, 'd').bytes);
+  EXPECT_FALSE(filter.has_been_idle());
 }
 
 }  // namespace

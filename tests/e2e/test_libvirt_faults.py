@@ -222,6 +222,7 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
             # libvirtd 9.0 can crash of this, as it does with virsh. systemd would restart it.
             wait_for(lambda: move.drain.poll() is not None or not processes.is_alive(libvirtd), 300)
             if not processes.is_alive(libvirtd):
+                assert "GANGWAY_LAB_OVERLAY" not in os.environ, "a newer libvirtd has crashed"
                 lab.command("strike", "kill-libvirtd", SOURCE)
                 lab.command("undo", "kill-libvirtd")
         status = move.drain.wait(300)

@@ -2,11 +2,15 @@
 
 import math
 import re
+from collections.abc import Iterator
 
+from ..record import Record
 from .images import RETURN
 from .pages import undisturbed
+from .story import Move, Story
 
 OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/drains.md
+STOPS_IN_VAIN = 3  # of a domain
 PREDICTION_STANDS = 15  # seconds
 UNCOMMITTED = "is not committed"  # in the reason for leaving a guest
 COMMIT_WAITS = {"CANCELLED": 10, "INCOMPLETE": 120}  # seconds from the handover
@@ -63,6 +67,10 @@ def refusals_have_evidence(record, story):
                 if drain.end - since < PREDICTION_STANDS - record.skew:
                     yield 37, drain.end, f"{guest} was refused on a brief prediction: {refusal}"
                 continue
+            if guest.startswith("linux") and "stopped in vain" in refusal["reason"]:
+                if (stops := stops_since_a_fault(record, story, name, tries)) < STOPS_IN_VAIN:
+                    yield 37, drain.end, f"{guest} was refused after {stops} late pauses: {refusal}"
+                continue
             earlier = tries[: -len(RESTS)]
             if (
                 sum(m.abort_cause == "PAUSE" for m in earlier) < OVERRUNS
@@ -83,6 +91,41 @@ def refusals_have_evidence(record, story):
                     shared = racks_of(record, trial) & racks_of(record, other)
                     if other is not trial and shared and since + record.skew < until:
                         yield 37, since, f"{guest} was refused on a trial beside {other.guest}"
+
+
+def late_pauses(story: Story, move: Move) -> int:
+    """By the reports. Rule 36 holds those against the guest's log."""
+    told = [m for call in story.reports for m in call.reply["moves"] if m["id"] == move.id]
+    stats = told[-1].get("stats") or {}
+    ended_in_one = move.abort_cause == "PAUSE" and bool(stats.get("pause_us", move.pause))
+    return ended_in_one + len(stats.get("cancelled_pause_us", ()))
+
+
+def stops_since_a_fault(record: Record, story: Story, gang: str, tries: list[Move]) -> int:
+    """The late pauses that the reports and the guest's log both show."""
+    failed = (m for m in story.moves.values() if m.gang == gang and m.abort_cause == "FAULT")
+    cleared = max((move.decided - STORE_LAG for move in failed), default=-math.inf)
+    tries = [move for move in tries if move.decided > cleared]
+    if not tries:
+        return 0
+    begin, end = tries[0].opened - record.skew, story.drains[gang].end + record.skew
+    lines = record.guests.get(tries[0].guest, [])
+    felt = sum(line.event == "pause" and not line.quiet and begin < line.at < end for line in lines)
+    return min(felt, sum(late_pauses(story, move) for move in tries))
+
+
+def domains_are_seldom_stopped_in_vain(
+    record: Record, story: Story
+) -> Iterator[tuple[int, float, str]]:
+    for name, drain in story.drains.items():
+        limits = {seen["max_pause_us"] for _, seen in drain.sightings}
+        if len(limits) > 1 or not undisturbed(record, drain):
+            continue
+        moves = [move for move in story.moves.values() if move.gang == name]
+        for guest in {move.guest for move in moves if move.guest.startswith("linux")}:
+            stops = sum(late_pauses(story, move) for move in moves if move.guest == guest)
+            if stops > STOPS_IN_VAIN:
+                yield 37, drain.begin, f"{name} stopped {guest} in vain {stops} times"
 
 
 def doubt_about_commit(record, drain, move):
@@ -107,4 +150,4 @@ def racks_of(record, move):
     return {record.racks[move.source], record.racks[move.destination]}
 
 
-RULES = (pauses_are_reported, refusals_have_evidence)
+RULES = (pauses_are_reported, refusals_have_evidence, domains_are_seldom_stopped_in_vain)

@@ -21,7 +21,7 @@ ONLY_TIME = {"A4", "A8", "A10", "B5", "C4", "C9", "E5", "E15"}  # B1 is about wr
 
 def promises():
     """Each promise's number, and the numbers of the rules in PROMISES.md that cover it."""
-    rows = re.findall(r"(?m)^\| ([A-L]\d+) \|.*\| ([^|]*) \|$", LIST.read_text())
+    rows = re.findall(r"(?m)^\| ([A-Z]\d+) \|.*\| ([^|]*) \|$", LIST.read_text())
     numbers = lambda cell: re.findall(r"\d+", re.sub(r"\(.*?\)", "", cell))
     return {promise: set(map(int, numbers(cell))) for promise, cell in rows}
 

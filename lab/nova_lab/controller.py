@@ -41,7 +41,8 @@ def manage(site: Site, project: str, *arguments: str) -> None:
 
 def _start_queue(site: Site) -> None:
     config = site.etc / "rabbitmq.conf"
-    config.write_text(f"loopback_users.guest = false\nhandshake_timeout = {PATIENCE * 1000}\n")
+    timeouts = f"heartbeat = {PATIENCE}\nhandshake_timeout = {PATIENCE * 1000}"
+    config.write_text(f"loopback_users.guest = false\n{timeouts}\n")
     site.start("epmd", "epmd")
     site.start(
         "rabbitmq",

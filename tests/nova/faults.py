@@ -6,7 +6,9 @@ every request.
 
 import contextlib
 import itertools
+import json
 import os
+import subprocess
 import tomllib
 
 import pytest
@@ -71,6 +73,27 @@ def ask(site, server, request, migration):
             server.act("evacuate", {})
         finally:
             api.put(NOVA, service, {"forced_down": False})
+
+
+def test_without_the_driver_instances_are_only_listed():
+    with cloud.temporary(
+        {"vm-1": "r01-h01"}, DEFAULT={"compute_driver": "libvirt.LibvirtDriver"}
+    ) as site:
+
+        def gangway(*words, status=0):
+            done = subprocess.run(site.gangway(*words, "--json"), stdout=subprocess.PIPE)
+            assert done.returncode == status
+            return json.loads(done.stdout)
+
+        api = Api(site)
+        server = servers.Server(site, api, api.get(NOVA, "/servers")["servers"][0]["id"])
+        server.check("r01")
+        (planned,) = gangway("drain", "r01", "--dry-run", status=3)["moves"]
+        drain = gangway("drain", "r01", status=3)
+        assert [refusal["reason"] for refusal in drain["refusals"]] == [planned["refused"]]
+        assert "OpenStack Nova manages it" in planned["refused"]
+        assert not server.migrations() and len(server.events()) == 1
+        server.check("r01")
 
 
 @pytest.mark.parametrize("fault, end, phase, wish", CASES)

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import threading
+import time
 
 from gangway_lab import linux
 from gangway_lab.breakpoints import Breakpoints
@@ -58,7 +59,10 @@ class Drain:
     def __init__(self, site, rack):
         self._site, self._rack = site, rack
         # A breakpoint counts as part of the pause.
-        self._process = subprocess.Popen(site.gangway("drain", rack, "--max-pause", "5m"))
+        command = site.gangway("drain", rack, "--max-pause", "5m")
+        self.output = site.logs / f"drain-{time.time_ns()}.log"
+        with self.output.open("w") as output:
+            self._process = subprocess.Popen(command, stdout=output, stderr=output)
 
     def is_running(self):
         return self._process.poll() is None
@@ -71,7 +75,9 @@ class Drain:
         assert holds(), f"the drain ended before {what}"
 
     def status(self):
-        return self._process.wait(PATIENCE)
+        status = self._process.wait(PATIENCE)
+        print(self.output.read_text())
+        return status
 
     def uncordon(self):
         linux.tool(*self._site.gangway("uncordon", self._rack))

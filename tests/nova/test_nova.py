@@ -37,13 +37,19 @@ def test_a_drain_outlasts_nova_compute_and_an_evacuation():
             api.put(NOVA, f"/os-services/{service['id']}", {"forced_down": False})
             restart()
             if drain.status() != 0:  # it waits two minutes, and a busy machine may need more
+                stall = f"gave up waiting for {server.domain}: nova-compute on {SOURCE} to end"
+                assert drain.status() == 3 and stall in drain.output.read_text()
                 server.wait_for_agreement()
                 assert Drain(site, "r01").status() == 0
             assert server.rack() == "r02"
             server.check("r02")
 
             drain.uncordon()
+            # Under software emulation, QEMU 7.2's own migration can miss a running guest's writes.
+            server.act("pause")
+            site.wait_for("the pause", lambda: server.details()["status"] == "PAUSED")
             server.migrate(SOURCE)
+            server.act("unpause")
             server.check("r01")
 
         named = [

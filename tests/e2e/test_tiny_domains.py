@@ -5,7 +5,7 @@ import time
 from gangway_lab import processes, qemu_guests
 from harness import needs_root, wait_for
 from test_domain_arrivals import drain_held
-from virt import Hosts, cluster, incoming_qemus_held, linux, move_files
+from virt import Hosts, anchors, cluster, incoming_qemus_held, linux, move_files
 
 pytestmark = needs_root
 
@@ -16,6 +16,7 @@ def test_tiny_domains_are_drained_and_one_with_a_changed_byte_says_so(lab):
     lab.up(document)
     lab.drain("r01")
     assert lab.audit()["moves"]["committed"] == 2
+    wait_for(lambda: not anchors(lab))
 
     pid = lab.log("tiny-0002")[-1]["pid"]
     (ram,) = (block for block in processes.ram_blocks(pid) if len(block) == 32 << 20)
@@ -50,5 +51,5 @@ def test_a_move_that_is_aborted_while_qemu_is_slow_to_stop_the_guest_lets_it_run
         time.sleep(4)  # the length of the fault
     lab.gangway("drains", "cancel")
     drain.wait(120)
-    wait_for(lambda: not move_files(lab))
+    wait_for(lambda: not move_files(lab) and not anchors(lab))
     assert [copy.state for copy in Hosts(lab).copies("tiny-0001").values()] == ["running"]

@@ -108,12 +108,15 @@ def is_held_on(lab, host):
     return any(lab.layout.host(host).libvirt_run.glob("libvirt/gangway/*/hold"))
 
 
+def anchors(lab):
+    everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
+    return [pid for pid in everything if "gangway-anchor" in processes.arguments(pid)]
+
+
 def holders(lab):
     """The anchors that have been given a job."""
-    everything = processes.descendants(int(lab.layout.reaper_pid.read_text()))
-    anchors = [pid for pid in everything if "gangway-anchor" in processes.arguments(pid)]
     found = set()
-    for pid in anchors:
+    for pid in anchors(lab):
         with contextlib.suppress(OSError):  # it has ended
             if ".anchor" in os.readlink(f"/proc/{pid}/fd/0"):
                 found.add(pid)

@@ -89,9 +89,12 @@ def reported_pause(s, move, until):
 
 
 def may_be_longer(s, move, until):
-    """Only a daemon that was struck can have missed the end of a pause."""
-    ends = [move.source, move.destination]
-    return getattr(move, "pause_end_unseen", False) and s.struck(move.opened, until + 5, ends)
+    """Only a daemon that was struck can have missed the end of a pause, and only of a domain's."""
+    return (
+        getattr(move, "pause_end_unseen", False)
+        and move.guest in s.r.get("domains", ())
+        and s.struck(move.opened, until + 5, [move.source, move.destination])
+    )
 
 
 def pauses_keep_their_limit_and_are_reported(s):

@@ -1,7 +1,6 @@
 #include "libvirt/migration/phases.h"
 
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <libvirt/virterror.h>
 #include <spdlog/spdlog.h>
 
@@ -114,14 +113,6 @@ Pipes pipes_from_others(const guest::Process& qemu) {
   }
   std::erase_if(pipes, [&](const auto& pipe) { return written.contains(pipe.second); });
   return pipes;
-}
-
-// So libvirtd can pass on a usual stream without waiting for QEMU.
-void widen(const Pipes& pipes) {
-  for (const auto& [link, target] : pipes) {
-    const File pipe(::open(link.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-    ::fcntl(pipe.descriptor(), F_SETPIPE_SZ, kMiB);
-  }
 }
 
 // Returns false if QEMU has ended instead, or takes too long.
@@ -283,7 +274,6 @@ void DestinationJob::load(std::string stream, const guest::Process& qemu) {
       "loading its state", uuid_,
       [prepared = prepared_, name = name_, stream = std::move(stream), qemu](virConnectPtr) {
         const Pipes pipes = pipes_from_others(qemu);
-        widen(pipes);
         const bool sent = !pipes.empty() && send_all(prepared.stream.get(), stream);
         if (sent && await_close(pipes, qemu)) return;
         // If QEMU has refused the stream, Finish reports what it said.

@@ -64,6 +64,11 @@ The worst cases wait for a page that another move's bulk offer has claimed. In l
 The second did not shorten the drain at 20 Gbps, where the cores are the limit: 12.3 s before, and 12.9 after. The third cancels more pauses: with 60 ms it was up to five in a drain.
 Narrowing QEMU's socket only once it has caught up, widening it for the device state, and checking the disks during the load showed no gain that these runs could tell from noise.
 
+## A nearly empty guest
+
+`suspend_just_before_libvirtd_fails_is_undone` failed once under load, since its move had aborted seconds before the test struck. The log was not kept, so the cause is inferred.
+The stream of its guest has about 517 KB. The socket, QEMU's buffer and our first read could take about 505 KB, so QEMU 7.2 might reach the end and stop the guest. The agent now reads only the header of such a stream ahead.
+
 ## What lost
 
 | option | result |

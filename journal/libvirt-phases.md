@@ -55,7 +55,7 @@ Reading on takes 50 to 120 ms for these guests, and longer for one that has writ
 continue meanwhile.
 
 QEMU 10 would also wait for `switchover-ack` from the destination. Removing that capability from Prepare's cookie
-makes both versions behave alike.
+made both versions behave alike. It is now [kept](cost-of-a-move.md#a-pause-on-a-busy-host).
 
 **A wrong guess:** that the guest's memory is still once `virDomainSuspend` returns. If QEMU has just stopped the
 guest by itself, libvirt answers from its own record, and QEMU sends that event *before* it waits for the

@@ -46,6 +46,18 @@ def test_a_staging_is_shown_repeated_and_adopted_though_its_guests_change(lab):
     assert drain["pages"]["crossed"] < drain["staged"]["pages"]["crossed"] / 10
 
 
+def test_a_command_that_is_too_late_for_its_drain_leaves_a_staging_alone(lab):
+    lab.up(idle())
+    staging = ask(lab, "stage", "r01")
+    assert ask(lab, "drains", "set-cap", "300Mbps")["id"] == staging["id"]
+    drain = ask(lab, "drain", "r01-h01", "--to", "r02", "--max-pause", "60s")
+    assert "has ended" in lab.gangway("drains", "set-cap", "1Gbps", status=1).stderr
+    late = lab.gangway("drains", "cancel", "--json")
+    assert json.loads(late.stdout)["id"] == drain["id"] and staging["id"] in late.stderr
+    kept = ask(lab, "drains", "list")[0]
+    assert kept["staged"]["ready"] and kept["cap_bits_per_second"] == 300e6
+
+
 def test_the_lab_refuses_a_staging_that_no_drain_could_use(lab):
     file = lab.write(idle())
     for options, complaint in (

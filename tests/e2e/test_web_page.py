@@ -72,6 +72,14 @@ def test_the_page_shows_a_staging(lab):
         wait_for(lambda: text("verdict") == "Erased: cancelled")
 
 
+def test_an_open_staging_does_not_hide_the_end_of_a_drain(lab):
+    lab.up(scenario(vms(count=2)))
+    lab.stage("r01")
+    lab.gangway("drain", "r01-h01", "--to", "r02", "--max-pause", "60s")
+    with open_page(lab) as page:
+        wait_for(lambda: "Safe to switch off" in page.find_element("id", "verdict").text)
+
+
 @needs_root
 def test_the_page_shows_a_roll_the_guests_that_stayed_and_the_events(lab):
     fleet = Fleet(lab)

@@ -156,7 +156,9 @@ function latestOf(drains) {
   const real = drains.filter(drain => !drain.trial);
   const open = real.filter(drain => drain.state !== 'FINISHED');
   const moves = drain => !isStaging(drain);
-  return open.findLast(moves) ?? open.at(-1) ?? real.findLast(moves) ?? drains.at(-1);
+  const followsAllDrains = staging => real.filter(moves).every(
+      drain => drain.started_unix_ms + 1000 * drain.elapsed_seconds <= staging.started_unix_ms);
+  return open.findLast(moves) ?? open.findLast(followsAllDrains) ?? real.findLast(moves) ?? drains.at(-1);
 }
 
 async function refresh() {

@@ -34,8 +34,17 @@ void start(Invocation& invocation, const Options& options) {
 // a move of chosen guests only by its id.
 enum class Among { kAll, kDrainsOfPlaces };
 
+// A command may be meant for such a drain even if that has ended, as in a script's clean-up.
+bool has_had_a_drain_beside_it(const api::Drain& staging, const api::DrainList& list) {
+  return std::ranges::any_of(list.drains(), [&](const api::Drain& drain) {
+    return !is_staging(drain) && !drain.trial() &&
+           (drain.state() != DrainRecord::FINISHED ||
+            drain.started_unix_ms() + 1e3 * drain.elapsed_seconds() > staging.started_unix_ms());
+  });
+}
+
 // The drain that was named; or else the only open one; or else, if none is open, the latest. An
-// open staging counts only if no drain is open.
+// open staging counts only if no drain has been open since it began.
 api::Drain choose(Client& client, const Options& options, Among among) {
   if (!options.id.empty()) {
     check_name("a drain", options.id);
@@ -48,14 +57,16 @@ api::Drain choose(Client& client, const Options& options, Among among) {
                 "that you mean",
                 list.unreadable(0));
   }
-  const bool has_open_drain = std::ranges::any_of(list.drains(), [](const api::Drain& drain) {
-    return drain.state() != DrainRecord::FINISHED && !is_staging(drain) && !drain.trial();
-  });
   const api::Drain *open = nullptr, *latest = nullptr;
   for (const api::Drain& drain : list.drains()) {
     if (drain.trial()) continue;
-    if (is_staging(drain) && (has_open_drain || drain.state() == DrainRecord::FINISHED)) continue;
+    if (is_staging(drain) && drain.state() == DrainRecord::FINISHED) continue;
     if (among == Among::kDrainsOfPlaces && drain.kind() != DrainRecord::EMPTY_PLACES) continue;
+    if (is_staging(drain) && has_had_a_drain_beside_it(drain, list)) {
+      fmt::print(stderr, "gangway: this leaves staging {} alone; name it if you mean it\n",
+                 printable(drain.id()));
+      continue;
+    }
     latest = &drain;
     if (drain.state() == DrainRecord::FINISHED) continue;
     if (open != nullptr) {

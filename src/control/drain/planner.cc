@@ -321,9 +321,9 @@ class Planner {
       return step;
     }
     if (candidates_.empty()) {
-      step.move.set_refused(
-          fmt::format("no permitted rack has {} uncordoned hosts to keep replicas of its image",
-                      drain_.gang().copies()));
+      const char* purpose = mover.is_mirrored ? " to keep replicas of its image" : "";
+      step.move.set_refused(fmt::format("no permitted rack has {} uncordoned hosts{}",
+                                        drain_.gang().copies(), purpose));
     } else if (crowded_by_group) {
       step.move.set_refused(
           fmt::format("every host with room for it {}has a guest of its group, {}",

@@ -26,10 +26,21 @@ const DrainRecord* same_staging(const Records& records, const api::StageRequest&
 }
 
 // The request of the drain that is to be prepared. What it leaves out is as in the `open` staging.
-api::DrainRequest drain_request_for(const api::StageRequest& request, const DrainRecord& open) {
+api::DrainRequest drain_request_for(const Records& records, const api::StageRequest& request,
+                                    const DrainRecord& open) {
   api::DrainRequest drain;
-  *drain.mutable_places() = request.places();
-  drain.mutable_places()->MergeFrom(open.staging().places());
+  Names places(request.places().begin(), request.places().end());
+  places.insert(open.staging().places().begin(), open.staging().places().end());
+  for (const std::string& place : places) {
+    if (request.to().empty() && has(open.to(), place)) {
+      throw Error(Error::kInvalid, "{} is a destination of staging {}; name others with --to",
+                  place, open.gang().id());
+    }
+    // A drain of any one place adopts the whole staging, so a host beside its rack is not one.
+    const std::string& rack = records.rack_of(place);
+    if (rack.empty() || records.racks().contains(place) || !places.contains(rack))
+      drain.add_places(place);
+  }
   *drain.mutable_to() = request.to().empty() ? open.to() : request.to();
   *drain.mutable_prefer() = request.prefer().empty() ? open.prefer() : request.prefer();
   drain.set_reason(request.reason().empty() ? open.reason() : request.reason());
@@ -63,9 +74,10 @@ DrainRecord draft_staging(const ClusterView& cluster, const api::StageRequest& r
     throw Error(Error::kInvalid, "staged pages can be kept for between 1s and 30 days");
   }
   const DrainRecord* open = same_staging(records, request);
-  DrainRecord drain = draft_drain(
-      records, cluster.settings,
-      drain_request_for(request, open != nullptr ? *open : DrainRecord::default_instance()));
+  DrainRecord drain =
+      draft_drain(records, cluster.settings,
+                  drain_request_for(records, request,
+                                    open != nullptr ? *open : DrainRecord::default_instance()));
   check_may_stage(records, drain);
 
   DrainRecord record = open != nullptr ? *open : drain;

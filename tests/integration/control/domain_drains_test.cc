@@ -20,5 +20,15 @@ TEST_F(DomainDrainsTest, ADomainIsStoppedInVainThreeTimesAtMost) {
   });
 }
 
+TEST_F(DomainsTest, ADomainIsNotRefusedForWantOfReplicas) {
+  test([&]() -> Task<> {
+    co_await cordon("r2");
+    const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r2"));
+    EXPECT_THAT(plan.moves(),
+                testing::ElementsAre(testing::Property(
+                    &api::PlannedMove::refused, "no permitted rack has 2 uncordoned hosts")));
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

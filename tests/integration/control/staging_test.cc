@@ -163,6 +163,30 @@ TEST_F(StagingTest, ADrainOfOneHostGoesFirstAndLeavesTheStaging) {
   });
 }
 
+TEST_F(StagingTest, AHostOfAStagedRackIsNoPlaceOfItsOwn) {
+  test([&]() -> Task<> {
+    co_await stage(staging_of("r1-h01", "r2"));
+    co_await stage(staging_of("r1"));
+    const api::Drain staging = co_await stage(staging_of("r1-h02"));
+    EXPECT_THAT(staging.places(), testing::ElementsAre("r1"));
+    EXPECT_NE((co_await drain("r1-h02")).id(), staging.id());
+    EXPECT_TRUE(progress(staging).staged().ready());
+  });
+}
+
+TEST_F(StagingTest, ARepeatSaysWhereItsDestinationCameFrom) {
+  test([&]() -> Task<> {
+    const api::Drain staging = co_await stage(staging_of("r1", "r2"));
+    api::StageRequest more = staging_of("r1");
+    more.add_places("r2");
+    api::Drain repeated;
+    const auto error = co_await try_await(begin(more), repeated);
+    EXPECT_THAT(error ? error->what() : "", HasSubstr(staging.id()));
+    more.add_to("r3");
+    EXPECT_EQ((co_await stage(more)).id(), staging.id());
+  });
+}
+
 TEST_F(StagingTest, ADrainStopsThePassesThatItAdoptsAndCountsTheirBytes) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await hold(staging_of("r1"));

@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
 SCRIPTS := lab lab/kvm/run lab/nova-lab nova-driver bench/nova tests/kvm/campaign tests tests/checker/check tests/checker/promises tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/libvirt/table bench/machines/step bench/machines/judge bench/verify-moves bench/slow-hosts tools/bug-index tools/check-layers tools/check-types tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals packaging/make-documents
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
-LONG_REPORTS = $(REPORTS:.xml=-long.xml)
+LONG_REPORTS = $(REPORTS:.xml=-long.xml) $(BUILD)/end-to-end-large.xml
 # The longest test starts first.
 END_TO_END := tests/nova tests/kvm tests/checker tests/defects tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each so many cores, if it can have 3 GiB.
@@ -22,7 +22,7 @@ PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadg
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt demo-nova linux-guest kvm-host package check test test-long test-upgrade known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt demo-nova linux-guest kvm-host package check test test-long test-upgrade known-issues campaigns test-programs all-programs unit unit-long end-to-end end-to-end-long end-to-end-large fuzz sanitize lint tidy format configure clean
 
 build: configure
 	$(CMAKE_BUILD)
@@ -69,7 +69,7 @@ test:
 # All the tests that `make test` leaves out: those with the label or the marker "long".
 test-long:
 	@rm -f $(LONG_REPORTS)
-	@$(MAKE) --keep-going unit-long end-to-end-long; status=$$?; tools/count-tests $(LONG_REPORTS); exit $$status
+	@$(MAKE) --keep-going unit-long end-to-end-long end-to-end-large; status=$$?; tools/count-tests $(LONG_REPORTS); exit $$status
 
 test-programs: configure
 	@tools/install-packages test qemu
@@ -93,7 +93,11 @@ end-to-end: kvm-host
 
 end-to-end-long: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -n $(SMALL_LABS) -m 'long and not (known_issue or slow)'
+	$(PYTEST) -n $(SMALL_LABS) -m 'long and not (large or known_issue or slow)'
+
+# The kernel gives each lab the same share of the cores, and these need more than the others leave.
+end-to-end-large: test-programs
+	$(PYTEST) -n $(LABS) -m 'large and not (known_issue or slow)'
 
 # The tests that are expected to fail. Each shows an entry of docs/known-issues.md.
 known-issues: test-programs kvm-host

@@ -25,6 +25,8 @@ def as_case(script):
         marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
     if re.search("^# Slow:", text, re.MULTILINE):
         marks.append(pytest.mark.slow)
+    if "full_rack" in script.name:
+        marks.append(pytest.mark.large)
     return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
 
 

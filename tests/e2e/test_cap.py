@@ -32,6 +32,7 @@ def running(lab, host, *command):
         child.wait()
 
 
+@pytest.mark.large
 def test_pages_get_half_of_a_full_racks_lowest_cap(lab):
     lab.up(scenario(vms(count=4, memory="4MiB", **STILL), hosts=(1, 32)))
     cap = lowest_cap(lab, "r02")
@@ -84,6 +85,7 @@ def test_a_member_gets_a_log_far_larger_than_the_database_within_the_reserve(lab
         assert 8 * len(failing) < fullest_second_into(inside.pid, come_back) <= reserve
 
 
+@pytest.mark.large
 @pytest.mark.parametrize("moves", [400, 1600])
 def test_a_control_host_catches_up_within_its_racks_reserve(lab, moves):
     """After 400 moves etcd sends its log, which is the tighter case. After 1,600 it sends a snapshot."""

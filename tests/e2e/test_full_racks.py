@@ -14,6 +14,7 @@ LIMITS = (
 
 @pytest.mark.long
 @needs_namespaces
+@pytest.mark.large
 def test_the_cap_holds_while_a_drain_into_a_full_rack_ends_beside_another(lab):
     families = [
         vms("resident", count=320, rack="r02", memory="16KiB", **STILL),
@@ -30,6 +31,7 @@ def test_the_cap_holds_while_a_drain_into_a_full_rack_ends_beside_another(lab):
 
 @pytest.mark.long
 @needs_namespaces
+@pytest.mark.large
 def test_a_full_rack_stays_within_its_hosts_shares_after_a_blackout(lab):
     """The limits are those of docs/security.md. Each refusal by one of them is logged."""
     resident = vms("resident", count=320, rack="r02", memory="16KiB", **STILL)

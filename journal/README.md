@@ -25,6 +25,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [late-neighbours.md](late-neighbours.md) | Pages that wait for a late neighbour |
 | [codecs.md](codecs.md) | The codec follows what is short |
 | [cpu-for-each-byte.md](cpu-for-each-byte.md) | What each byte of a domain costs |
+| [bound-by-cores.md](bound-by-cores.md) | At 20 Gbps the one machine is out of cores |
+| [long-paths.md](long-paths.md) | Grants, lanes and codecs on paths with a delay |
+| [daemon-memory.md](daemon-memory.md) | Queues follow the daemon's memory |
+| [staging.md](staging.md) | Staging on the hosts, and how its gain decays |
 
 ## The pause
 
@@ -37,6 +41,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms, when every pause read all memory |
 | [guest-processes.md](guest-processes.md) | Starting an emulated guest, its content, and its first kind of memory |
 | [serial-steps.md](serial-steps.md) | The serial steps of a domain's move, and its pause |
+| [cost-of-a-move.md](cost-of-a-move.md) | A move's CPU beside virsh's, and a pause's timeline under load |
+| [soft-dirty.md](soft-dirty.md) | The short pause before Linux 6.7 |
 
 ## Planning and running a drain
 
@@ -64,6 +70,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [failover.md](failover.md) | What a failure at peak load costs a drain |
 | [headroom.md](headroom.md) | Headroom, vCPUs and separate racks |
 | [roll.md](roll.md) | Rolls, chosen moves and lost guests |
+| [staging-control.md](staging-control.md) | A staging's record, its adoption by a drain, and rolls |
 
 ## The ledger, the store and the vault
 
@@ -108,6 +115,9 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [device-state.md](device-state.md) | Device states that are large or unusual |
 | [harmless-xml.md](harmless-xml.md) | XML that passes by default |
 | [huge-pages.md](huge-pages.md) | Huge pages, vhost-user and Ceph |
+| [shut-off-domains.md](shut-off-domains.md) | Moving a definition, as a move without a process |
+| [nova.md](nova.md) | Where Gangway joins Nova |
+| [nova-driver.md](nova-driver.md) | Nova's driver, and what faults on a real cloud found |
 
 ## Tests, measurements and reviews
 
@@ -137,6 +147,9 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [check-of-the-maintenance-commands.md](check-of-the-maintenance-commands.md) | An independent check of the maintenance commands |
 | [check-of-the-fast-drain.md](check-of-the-fast-drain.md) | An independent check of the fast drain |
 | [tuning-virsh.md](tuning-virsh.md) | The best settings for `virsh migrate` |
+| [separate-machines.md](separate-machines.md) | Domains of 8 GiB on separate machines: a source's speed, a full rack, and its faults |
+| [check-of-staging.md](check-of-staging.md) | An independent check of the promises, with staging |
+| [trial-of-staging.md](trial-of-staging.md) | Staging and moved definitions, tried as an operator would |
 | [figures-of-0.2.0.md](figures-of-0.2.0.md) | Timings on the way to 0.2.0 |
 | [figures-of-0.1.0.md](figures-of-0.1.0.md) | The figures of release 0.1.0 |
 | [large-emulated-runs.md](large-emulated-runs.md) | Large runs with emulated guests |

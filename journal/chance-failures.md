@@ -174,3 +174,17 @@ has then missed, as the report says that it may have.
 
 The audit now takes a batch as held back if such a fault had struck its own host, the drain ended within 10 s of that fault, and no guest was paused for that host afterwards.
 Its duplicates must still be reported, as resent or as lost in flight. A test in `tests/lab/test_audit.py` replays these six cases, and shows that each condition is needed. The failed run's record now passes.
+
+## Labs that starve each other
+
+Two full runs beside other work, at loads of 300 to 600, had 24 and at least 10 failures.
+
+| tests | cause | cure |
+|---|---|---|
+| up to 17 C++ tests with etcd, within two minutes | 33 of them ran beside the start of 16 labs, and their members were taken for down | The long labs start after the C++ tests |
+| those with 32 hosts or hundreds of guests | Linux's autogroups give each lab the same share of the cores, whatever its size. A drain of 640 guests took 3.4 s alone, and over 600 s there. With a tenth of a core, its 45 daemons could not even keep a coordinator; they finished 14 s after the load had gone | They run after the other labs |
+| nonsense for every daemon | The slow drain ended first | Its guests are three times as large |
+| an accepted store hides no guest | It read from a member that was still a learner | It waits until that member answers |
+
+At a load of 120, 3 of the 236 cases of `all-faults` failed. A QEMU loaded its state after SIGSTOP had been sent, probably because the signal had not yet stopped all of its threads; the tests now wait for that.
+libvirtd 9.0 crashed as described above, and the test now restarts it. The third was a defect: the start hook let a placeholder through, whose QEMU then failed with an error that named no cause.

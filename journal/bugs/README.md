@@ -467,6 +467,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
+- [A drain finishes while one of its moves is open](drain-finishes-with-an-open-move.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A drain sends guests into a rack that was to be emptied](to-swallows-places.md)
 - [A drain that has finished as safe is not safe for a moment](finished-drain-is-not-safe-for-a-moment.md)
@@ -491,6 +492,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [A reported pause runs on while its daemon is dead](pause-runs-on-while-its-daemon-is-dead.md)
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)

@@ -23,3 +23,22 @@ The driver wraps two methods of Nova's manager, since no method of a driver sees
   and could not work: Neutron refuses that for a port without an instance. So a deletion now waits for the rollback.
 - **A guest arrived with its tap down.** The tap was promiscuous, and had never passed a packet. Open vSwitch in user space seems to write back flags that it read before libvirt set the tap up.
   That was inferred, not reproduced. The lab now sets such a tap up again.
+- **An evacuation just after an abort** was allowed, since the guest had stayed. Its port still had a binding on that host, Neutron answered 500, and the instance ended in ERROR.
+  `gangwayd` now refuses until the migration has ended.
+
+The campaign has not yet run from end to end. Its twenty cases of nova-compute and libvirtd each passed once, between fixes, and so did twelve with other requests.
+
+## Against Nova's own migration
+
+`bench/nova` has made one pair of runs, and did not finish. It had twenty idle guests of 192 MiB from one image, each with 16 MiB of its own, at 100 Mbps.
+The machine had a load of 60 to 100, and libvirt 9.0.
+
+| | s | |
+|---|---|---|
+| `gangway drain` | 69.2 | 438 MB crossed. The median pause was 157 ms, and the longest 347. All twenty kept their connections |
+| Nova, four at once | about 253, by its database | one guest crashed. Eight and twenty at once were not reached, so this may not be Nova's best |
+
+The cap alone needs 35 s for those bytes. The first guest had moved after 21 s, and Nova took 13 s after the last.
+
+The guest's kernel crashed 40 ms after QEMU's own switchover. The likely cause is a write that QEMU 7.2 missed under software emulation: QEMU's later commit 03bfc2188f fixes such a fault.
+So the benchmark should be given QEMU 10, and the test in CI pauses its instance for Nova's own migration.

@@ -18,7 +18,7 @@ CPU seconds for half of `domains`: 13.9 GB of pages, of which 7.8 GB cross. This
 | codecs | 6.7 | 2.7 with the cheapest alone, which costs bytes |
 | QEMU's discarded stream, at both ends | 9 | only by changing QEMU's own tables from outside. A daemon that died then could leave a domain whose next save has no memory |
 | TLS and TCP, in the pools | 8 | a record layer of our own would save about a quarter |
-| copies into the page cache and for early pages; faults of buffers | 5 | the faults have gone. Promise 5 needs the cache |
+| copies into the page cache and for early pages; faults of buffers | 5 | the faults should now be gone. Promise 5 needs the cache |
 | joining huge pages | 2.5 | it can only be put off |
 | the loops: destinations, sources | 17.4, 10.9 | see below |
 | the rest of the daemons: waking threads, scans | 14 | |
@@ -46,7 +46,7 @@ It takes 4.3 µs for each page, and is three quarters busy in this drain. So one
 |---|---|---|
 | grants in batches, now [a stock](long-paths.md) | idle: the sources' loops took 15 s, for 18 to 19.5 | yes |
 | tags with AVX-512 | 33 GB/s for 20; 2.1 s in the profile | yes |
-| a domain's pages count for no mirror when hosts are chosen | idle: the caches got 3.2 to 3.9 GB each, for 2.8 to 4.4. Some still spill up to 1 GB, since the plan overstates them | yes |
+| a domain's pages count for no mirror when hosts are chosen | idle: the caches got 3.2 to 3.9 GB each, for 2.8 to 4.4. Some still spill up to 1 GB, probably since the plan overstates them | yes |
 | jemalloc keeps freed buffers | the profile had 4 s of faults and `madvise`. The first try missed the loop's own arena, and the second was not timed | yes |
 | reading ahead of OpenSSL | 7 reads of a frame for 11. `bench-calls` on a busy machine was 7% faster in one series, and 7% slower in another | yes |
 | early pages in huge pages, and twice as many; spilling 8 MiB in a job; fewer looks at KSM | not timed alone | yes |
@@ -56,3 +56,5 @@ It takes 4.3 µs for each page, and is three quarters busy in this drain. So one
 | a window of three offers | idle: the destinations' loops took 38 s for 30, since fewer messages travel together | no |
 | huge pages for the whole heap | idle: 282 s for 288, and 267 for 265 | no |
 | plain open addressing for the index | 0.32 µs a page, as Abseil's | no |
+
+With all that was kept, `standard` took 36.9 s at `5fd55d0c`, in one run with seed 903. Release 0.1.0 took 35.9 to 36.9. Its worst pause was 200 ms, against 26 to 148 then. There is no figure for `wide`.

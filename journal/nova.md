@@ -64,3 +64,13 @@ Without a `[nova]` there is no socket, task or call, and a step of the coordinat
 In one drain, three of five first attempts aborted with "the domain has changed". A description had the time of its base image, as proof that its host
 can read that, and Nova touches the image for each migration. A Nova instance needs no such proof, and no longer has it. With the image touched
 every 0.4 s, one move in one aborted before that change, and none in five after it.
+
+## What the fault campaign changed here
+
+At first the ledger refused an evacuation only while the guest might run elsewhere. That prevents a second copy, but is not enough: an evacuation
+during Nova's preparation or rollback took ports and volumes that the migration still held, and the instance ended in ERROR. It is now refused until the migration has ended.
+
+## Not covered
+
+"Safe to switch off" goes by libvirt and by Gangway's own migrations. It does not see an instance that Nova scheduled to a host before the cordon, and that has no domain there yet.
+The simulator has no Nova.

@@ -28,8 +28,10 @@ void DefinitionMoves::route(net::Router& router, const bool& is_ready) {
   });
   router.on<proto::TakeDefinition>(Allow::kHosts, [this, require_ready](auto& request, Call& call) {
     require_ready();
-    return with_lock(request.guest(), arrive(request, call.payload, call.caller().name));
+    return with_lock(request.guest(), arrive(request, call));
   });
+  router.on<proto::CheckDefinition>(
+      Allow::kHosts, [this](auto&, Call& call) { return check_offered(*call.connection); });
 }
 
 Task<proto::Done> DefinitionMoves::with_lock(std::string guest, Task<> steps) {
@@ -80,24 +82,36 @@ Task<> DefinitionMoves::send_files(const proto::MoveOrder& order,
       host_.member, order.destination_rack(), order.destination(), order.destination_address(),
       [deadline] { return now() < deadline; });
   rack::Pacer::attach(host_.member, *connection);
-  std::optional<Error> error = co_await try_await(domains_.check_unchanged(leaving));
-  if (!error) error = co_await try_await(connection->call_with<proto::Done>(request, packed));
+  offered_[connection.get()] = leaving.found;
+  const auto error = co_await try_await(connection->call_with<proto::Done>(request, packed));
+  offered_.erase(connection.get());
   connection->close("the move has ended");
   if (error) throw Error(*error);
 }
 
-Task<> DefinitionMoves::arrive(proto::TakeDefinition request, Buffer payload, std::string source) {
+// A shut-off domain has no job, so libvirt lets its owner edit or undefine it during its move.
+Task<proto::Done> DefinitionMoves::check_offered(const net::Connection& connection) {
+  const auto offered = offered_.find(&connection);
+  if (offered == offered_.end()) throw Error(Error::kDenied, "no definition is moving there");
+  const DomainMoves::Leaving leaving{.found = offered->second};  // the move may end meanwhile
+  co_await domains_.check_unchanged(leaving);
+  co_return proto::Done();
+}
+
+Task<> DefinitionMoves::arrive(proto::TakeDefinition request, Call& call) {
+  const std::string source = call.caller().name;
   const proto::GuestRecord record =
       co_await confirm_arrival(host_.ledger, request.guest(), MoveId{request.move()}, source);
   if (!record.definition().libvirt().is_shut_off() || request.files_bytes() > kMaxFilesBytes)
     throw Error(Error::kDenied, "that is not the move of a definition");
   const Buffer unpacked =
-      co_await compute().run([&] { return page::decompress(payload, request.files_bytes()); });
+      co_await compute().run([&] { return page::decompress(call.payload, request.files_bytes()); });
   proto::DomainFiles files;
   if (!net::parse_from_peer(as_text(unpacked.span()), files))
     throw Error(Error::kCorrupt, "its files are garbled");
   const Inventory::Claim claim = co_await domains_.prepare_to_arrive(record);
   co_await domains_.fence_and_define(co_await domains_.file_from(record), std::move(files));
+  co_await call.connection->call<proto::Done>(proto::CheckDefinition());
 
   proto::ChangeGuest handover;
   handover.set_guest(request.guest());

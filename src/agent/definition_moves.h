@@ -19,11 +19,13 @@ class DefinitionMoves {
   Task<proto::Done> with_lock(std::string guest, Task<> steps);
   Task<> leave(proto::MoveOrder order);
   Task<> send_files(const proto::MoveOrder& order, const DomainMoves::Leaving& leaving);
-  Task<> arrive(proto::TakeDefinition request, Buffer payload, std::string source);
+  Task<proto::Done> check_offered(const net::Connection& connection);
+  Task<> arrive(proto::TakeDefinition request, net::Call& call);
 
   move::Host& host_;
   GuestReconciler& reconciler_;
   DomainMoves& domains_;
+  std::map<const net::Connection*, Inventory::Description> offered_;  // in open calls
 };
 
 }  // namespace gangway::agent

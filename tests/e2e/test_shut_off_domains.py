@@ -105,6 +105,42 @@ def test_a_definition_that_would_not_be_whole_stays_with_the_reason(lab):
         assert (list(fleet.copies(name)) == [SOURCE]) == (name != "good")
 
 
+@pytest.mark.parametrize(
+    "host, procedure, command",
+    [
+        (DESTINATION, DEFINE, "edit"),
+        (DESTINATION, DEFINE, "undefine"),
+        (SOURCE, UNDEFINE, "undefine"),
+    ],
+)
+def test_a_command_at_the_source_in_mid_move_holds_or_is_reported(lab, host, procedure, command):
+    fleet = Fleet(lab)
+    domain = define(fleet, "off")
+    lab.gangway("cordon", "r02-h01")
+    given = threading.Event()
+
+    def give_first(called, message):
+        if called == procedure and not given.is_set():
+            given.set()
+            if command == "edit":
+                domain.setMetadata(libvirt.VIR_DOMAIN_METADATA_TITLE, "new", None, None)
+            else:
+                domain.undefine()
+        return message
+
+    relay_calls(lab, fleet, host, give_first)
+    drain(fleet)
+    wait_for(lambda: not move_files(lab))
+    assert given.is_set()
+    if command == "edit":
+        assert "<title>new</title>" in fleet.domain(DESTINATION, "off").XMLDesc()
+    elif host == DESTINATION:
+        assert fleet.copies("off") == {}
+    else:
+        assert list(fleet.copies("off")) == [DESTINATION]
+        wait_for(lambda: f"`virsh undefine` it on {DESTINATION}" in lab.gangway("events").stdout)
+
+
 @pytest.mark.long
 @pytest.mark.parametrize(
     "host, procedure, fault, target",

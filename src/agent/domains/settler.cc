@@ -243,6 +243,7 @@ Task<bool> Settler::is_edited() {
 
 void Settler::tell_undefined(const std::string& kept, bool is_edited) {
   if (kept.empty()) return;
+  has_undefined_ = true;
   parts_.notices.add(name_, "undefined", "it has left this host; a copy is in " + kept);
   if (!is_edited) return;
   parts_.notices.add(name_, "kept",
@@ -283,6 +284,12 @@ Task<> Settler::release(bool start) {
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();
+  if (!has_won && facts_.is_source && domain_.is_shut_off() && !has_undefined_) {
+    parts_.notices.add(name_, "notice",
+                       fmt::format("it was undefined here already as its move ended. If you did "
+                                   "that, `virsh undefine` it on {} too",
+                                   file_.destination()));
+  }
   // An administrator may have given it to a destination that has reported nothing.
   if (!facts_.is_source && facts_.verdict == Verdict::kWonShutOff) co_await sync_arrival();
   if (facts_.is_source) {

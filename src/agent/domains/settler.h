@@ -66,6 +66,7 @@ class Settler {
   MoveFacts facts_;
   std::shared_ptr<guest::LocalGuest> instance_;  // the move's, unless it has gone
   std::string refusal_;                          // why an arrival could not be resumed
+  bool has_undefined_ = false;
 };
 
 }  // namespace gangway::agent

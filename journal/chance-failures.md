@@ -173,7 +173,7 @@ Reading found two more forms. A partition and a one-way link hold bytes back in 
 has then missed, as the report says that it may have.
 
 The audit now takes a batch as held back if such a fault had struck its own host, the drain ended within 10 s of that fault, and no guest was paused for that host afterwards.
-Its duplicates must still be reported, as resent or as lost in flight. A test in `tests/lab/test_audit.py` replays these six cases, and shows that each condition is needed. The failed run's record now passes.
+If it was kept, the count may miss it only if its mirror got it after that count, and never by more than the pages that are reported as lost in flight. The first fix lacked those two conditions, which a review found. A test in `tests/lab/test_audit.py` replays these six cases, and shows that each condition is needed. The failed run's record now passes.
 
 ## Labs that starve each other
 

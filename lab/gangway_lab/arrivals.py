@@ -23,6 +23,7 @@ class Batch:
     names: bytes  # the first 8 bytes of each page's SHA-256, which is enough to count by
     kept: bool = False
     synced: bool = False
+    kept_ns: int = 0  # 0 if it is not known
 
 
 def read(file, host):
@@ -37,7 +38,7 @@ def read(file, host):
             by_id[number] = Batch(host, ns, wire_bytes, gang, tenant, pages, names)
             batches.append(by_id[number])
         elif kind == KEPT and number in by_id:
-            by_id[number].kept = True
+            by_id[number].kept, by_id[number].kept_ns = True, ns
         elif kind == SYNCED and number in by_id:
             by_id[number].synced = True
     return batches

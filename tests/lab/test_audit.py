@@ -211,15 +211,19 @@ def test_a_host_that_wakes_as_the_drain_ends_reads_what_its_socket_held(
     late = batch(tmp_path, FIRST, [b"a"], kept=kept, seconds=9)
     batches = [batch(tmp_path, SECOND, [b"a"], seconds=5), late]
 
-    def complaints(do=do, host=FIRST, ended=9.03, lost=1, lines=MOVED):
+    def complaints(do=do, host=FIRST, ended=9.03, lost=1, lines=MOVED, took=7.9, more=()):
         fault = [struck(do, host, 3), event("undone", 8.99, do=do, hosts=[host])]
-        events = [event("command", 1), *fault, event("returned", ended, status=0)]
+        events = [event("command", 1), *fault, *more, event("returned", ended, status=0)]
         drain = {"uncounted_racks": ["r02"], "pages": {"lost_in_flight": lost}}
+        drain["elapsed_seconds"] = took
         record = Record(DEMO, events, {GUEST: lines}, drains=[{"drain": drain}])
         return " ".join(pages.check(record, batches, pages.tally(record, batches)))
 
     assert complaints() == ""
     assert "only 0 are reported" in complaints(lost=0)
+    if kept:
+        assert complaint in complaints(took=8.02)  # so the count had to include it
+        assert complaint in complaints(lost=0, more=[struck("kill", SOURCE, 4)])
     assert complaint in complaints(host=SECOND)
     assert complaint in complaints(do="kill")
     assert complaint in complaints(ended=20)

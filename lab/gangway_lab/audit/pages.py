@@ -49,6 +49,7 @@ def tally(record, batches):
         result.crossed += batch.pages
         result.in_doubt += 0 if batch.kept else batch.pages
     uncounted, admitted = _uncounted_racks(record), _admitted_racks(record)
+    too_late = 0
     for group in groups.values():
         names = _sorted_names(group)
         kept = [batch for batch in group if batch.kept]
@@ -58,9 +59,12 @@ def tally(record, batches):
         result.resent += resent
         rack = record.scenario.rack_of(group[0].host)
         if rack in admitted:
-            known = (b for b in kept if b.synced or rack not in uncounted)
-            known = (b for b in known if not _was_held_back(record, b))
-            result.excused += resent - _repeats(_sorted_names(known))
+            recorded = [b for b in kept if b.synced or rack not in uncounted]
+            in_time = [b for b in recorded if not _missed_the_count(record, b)]
+            on_record = _repeats(_sorted_names(recorded))
+            result.excused += resent - on_record
+            too_late += on_record - _repeats(_sorted_names(in_time))
+    result.excused += min(too_late, record.claimed_pages("lost_in_flight"))
     if _sources_stayed(record):
         result.excused = min(result.excused, record.claimed_pages("lost_in_flight"))
     return result
@@ -100,6 +104,14 @@ def _was_held_back(record: Record, batch: Batch) -> bool:
         for last, line in zip(lines, lines[1:])
         if last["monotonic_ns"] > batch.ns
     )
+
+
+def _missed_the_count(record: Record, batch: Batch) -> bool:
+    """Whether it was held back, and reached a mirror only after the only drain had counted."""
+    if len(record.drains) != 1 or not (command := record.last("command")):
+        return False
+    counted_ns = command["ns"] + record.claimed("elapsed_seconds") * SECOND_NS
+    return bool(batch.kept_ns > counted_ns) and _was_held_back(record, batch)
 
 
 def _admitted_racks(record: Record) -> set[str]:

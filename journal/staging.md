@@ -82,6 +82,7 @@ Nearly all of the growth is the database's: 4.6 MB after a minute, and 13.1 afte
 
 `--staging` ran about 6,000 seeds. One, with `--domains`, reported 9 resends of 25, and did not say that its count might be low. Every host of the destination rack had been out, and
 a pass's source lost power after the drain had adopted the staging. The coordinator knew only of sources that had failed before that.
+It now calls such a count exact only if those sources have stayed up, and have named a pass for each guest.
 
 ## Not done
 

@@ -33,16 +33,18 @@ Names entered_racks(const DrainState& state) {
   return racks;
 }
 
+bool has_been_out(const DrainState& state, const std::string& host) {
+  return state.cluster.racks.health(host).left > state.began ||
+         state.cluster.ledger.hosts.revision(host) > state.record.started_after();
+}
+
 // A core transfer is recorded in `copies` logs, and a host that is out may lose its log or the end
 // of it.
 bool may_have_lost_record(const DrainState& state, const std::string& rack) {
-  const auto has_been_out = [&](const std::string& host) {
-    return state.cluster.racks.health(host).left > state.began ||
-           state.cluster.ledger.hosts.revision(host) > state.record.started_after();
-  };
+  const auto was_out = [&](const std::string& host) { return has_been_out(state, host); };
   // One that is still out may have been cut off from its mirror first.
   const auto is_still_out = [&](const std::string& host) {
-    return has_been_out(host) && !state.cluster.racks.live(host);
+    return was_out(host) && !state.cluster.racks.live(host);
   };
   for (const auto& [host, entry] : state.cluster.ledger.hosts.unreadable()) {
     if (may_be_in(state, rack, host)) return true;  // nobody follows its health
@@ -53,7 +55,7 @@ bool may_have_lost_record(const DrainState& state, const std::string& rack) {
   return state.is_taken_up_late || state.record.staging().destination_failed() ||
          state.record.coordinator_term() != state.cluster.term.number() ||
          std::ranges::any_of(hosts, is_still_out) ||
-         std::ranges::count_if(hosts, has_been_out) >= state.record.gang().copies();
+         std::ranges::count_if(hosts, was_out) >= state.record.gang().copies();
 }
 
 // Only a failure allows a resend, and counting them takes a pass over the vaults.
@@ -105,6 +107,21 @@ proto::CountResends count_request_for(const DrainState& state, const std::string
   return request;
 }
 
+// A pass has no record. So its source must have stayed up, and the sources must have named one for
+// each guest. `confirmed` has the ids of moves and passes alike.
+bool are_passes_known(const DrainState& state, const std::string& rack,
+                      std::set<uint64_t> confirmed) {
+  const proto::Staging& staging = state.record.staging();
+  for (const proto::MoveRecord* move : moves_into(state, rack)) confirmed.erase(move->id());
+  size_t guests = 0;
+  for (const proto::StagedGuest& guest : staging.guests()) {
+    if (has_been_out(state, guest.source())) return false;
+    guests += state.cluster.records.rack_of(guest.destination()) == rack;
+  }
+  return confirmed.size() >= guests && !staging.source_failed() &&
+         staging.pages().lost_in_flight() == 0;
+}
+
 // The count is exact if the rack has forgotten nothing, or if the sources know all that arrived.
 bool is_exact(const DrainState& state, const std::string& rack, const proto::ResendCount& resends) {
   const std::set<uint64_t> confirmed_moves(resends.confirmed_moves().begin(),
@@ -116,8 +133,7 @@ bool is_exact(const DrainState& state, const std::string& rack, const proto::Res
   if (!state.cluster.records.what_hides_a_move_of(state.id()).empty()) return false;
   return !may_have_lost_record(state, rack) ||
          (state.cluster.records.unreadable_moves_of(state.id()) == 0 &&
-          !state.record.staging().source_failed() &&
-          state.record.staging().pages().lost_in_flight() == 0 &&
+          are_passes_known(state, rack, confirmed_moves) &&
           std::ranges::all_of(moves_into(state, rack), is_known));
 }
 

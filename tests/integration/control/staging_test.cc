@@ -102,6 +102,18 @@ TEST_F(StagingTest, TheNextDrainAdoptsTheGangAndThePlacementUnderAnotherCoordina
   });
 }
 
+TEST_F(StagingTest, TheCountOfResendsIsALowerBoundIfBothEndsHaveForgottenAPass) {
+  test([&]() -> Task<> {
+    co_await stage(staging_of("r1", "r2"));
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r1"));
+    for (const std::string host : {"r1-h01", "r2-h01", "r2-h02"}) racks_->restart_daemon(host);
+    co_await coordinator().reconciler()->cluster.racks.refresh("r2");
+    co_await update(started, api::UpdateDrain::CANCEL);
+    EXPECT_THAT((co_await finish(started)).uncounted_racks(), testing::ElementsAre("r2"));
+  });
+}
+
 TEST_F(StagingTest, ADryRunSeesLostPagesAndAGuestStaysInItsStagedRack) {
   test([&]() -> Task<> {
     co_await stage(staging_of("r1", "r3"));

@@ -6,7 +6,7 @@ Most of these runs had emulated guests. Each had TLS, and encrypted vaults on tw
 ## Guests of the real size, on separate machines
 
 All guests have 8 GiB, and some write 500 MB/s. Each host is a virtual machine of 8 cores. The machines are of unequal speed,
-and are joined by tunnels that use their cores. [The lab's guide](../docs/lab.md#on-separate-machines) says how to repeat these runs. They are of
+and are joined by tunnels that use their cores. [The lab's guide](../lab/README.md#on-separate-machines) says how to repeat these runs. They are of
 `0977bea`, except seed 14. That is of `3245516`, which mends rare faults and adds tickets to fetches.
 
 | scenario | seed | drain, s | over the floor | pause p50, p99, worst, ms | worst slowdown | CPU s for each GB | forecast: plan, half way, s |
@@ -130,7 +130,7 @@ Those Linux guests were started by Gangway's own launcher, which is gone. [Domai
 
 ## Domains that libvirt runs
 
-These ran on libvirt 11.3 and QEMU 10.0, under software emulation. [The lab's guide](../docs/lab-libvirt.md) says how they are measured.
+These ran on libvirt 11.3 and QEMU 10.0, under software emulation. [The lab's guide](../lab/README.md#libvirt) says how they are measured.
 
 **At the real size**, on separate machines of 8 cores. Each domain has 8 GiB, of which 6 GiB are in use. The three runs are of `f446195`, and the others of `1e4d000`, on other machines. The audits passed.
 

@@ -45,7 +45,7 @@ because an empty copy starts on the path of every move.
 | 7.7 | 11% worse | 3.0% worse |
 | 16 | 19% worse | 4.1% worse |
 
-That is within what `docs/scenarios.md` asks, up to a ratio of 16. It is kinder to page-by-page
+That is within what `lab/scenarios.md` asks, up to a ratio of 16. It is kinder to page-by-page
 compression than real memory, which loses 17% at a ratio of 3, and it gives a higher level nothing,
 where real memory gives 5%. Tune neither batch size nor level on emulated guests alone.
 

@@ -81,7 +81,7 @@ seven minutes needs 0.9 million in each of four racks.
 
 ## On separate machines
 
-`scenarios/machines-195.toml`, run as [the lab's guide](../docs/lab.md#on-separate-machines) says: 1,280 guests of
+`scenarios/machines-195.toml`, run as [the lab's guide](../lab/README.md#on-separate-machines) says: 1,280 guests of
 256 MiB with the mix of `standard` leave 64 machines in two racks for 128 in four, at a cap of 2 Gbps. The machines
 were virtual, of unequal speed, and joined by tunnels that use their cores. Each source rack had 4 Gbps to each
 destination rack, and a round trip of 3 ms. One run each; duplicates were counted among one page in 16.

@@ -1,6 +1,6 @@
 # libvirt in the lab
 
-The lab had to run domains as a fleet does, and to judge their moves without asking Gangway. [The guide](../docs/lab-libvirt.md) says what it does now.
+The lab had to run domains as a fleet does, and to judge their moves without asking Gangway. [The guide](../lab/README.md#libvirt) says what it does now.
 
 ## A libvirtd for each host
 

@@ -1,7 +1,7 @@
 # OpenStack in the lab
 
 Gangway's refusal of Nova's instances had been tested only on XML with Nova's metadata in it. A driver for Nova will need
-the real services, with their records of ports, volumes and allocations. [The guide](../docs/lab-nova.md) says what the lab does now.
+the real services, with their records of ports, volumes and allocations. [The guide](../lab/README.md#openstack) says what the lab does now.
 
 ## Choices
 

@@ -89,4 +89,4 @@ Both needed little code: `store.external` only says that the members are not the
 to run. We considered a second set of TLS files for etcd, so that a shared etcd could keep its certificates. But control hosts
 watch every key, and whoever can write to etcd can start a guest twice. So the etcd must be Gangway's alone, and it can as well have
 a certificate with the role `control`. [store.md](../docs/store.md#using-your-own-etcd) and
-[security.md](../docs/security.md#using-your-own-authority) give the conditions.
+[security.md](../docs/certificates.md#using-your-own-authority) give the conditions.

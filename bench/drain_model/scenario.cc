@@ -126,7 +126,7 @@ class Reader {
     }
   }
 
-  // As docs/lab.md defines it.
+  // As lab/README.md defines it.
   void add_floor() {
     const Problem& problem = scenario_.problem;
     std::map<placement::Sample, std::pair<double, std::set<int>>> leaving;

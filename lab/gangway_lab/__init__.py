@@ -1,1 +1,1 @@
-"""The lab: an emulated cluster that drains, is struck by faults, and is audited. See docs/lab.md."""
+"""The lab: an emulated cluster that drains, is struck by faults, and is audited. See ../README.md."""

@@ -27,7 +27,7 @@ def _parser():
         return sub
 
     def scenario(add):
-        add("scenario", type=Path, help="a scenario file; see docs/scenarios.md")
+        add("scenario", type=Path, help="a scenario file; see lab/scenarios.md")
         add("--seed", type=_seed, metavar="N", help="in place of the scenario's")
         # The witness lets the audit compare all memory across each pause; the gain was not measured.
         # It is off because it lengthens pauses. Use it for runs that test correctness and not time.
@@ -39,7 +39,7 @@ def _parser():
     def loopback(add):
         # --loopback tries the lab as it runs where namespaces are refused, and gains nothing else.
         # It is off because the report then leaves measurements out. Use it to test that fallback.
-        # It has no journal entry; see docs/lab.md.
+        # It has no journal entry; see lab/README.md.
         add("--loopback", action="store_true", help="use no namespaces, as if they were refused")
 
     def directory(add):
@@ -57,7 +57,7 @@ def _parser():
     sub.add_argument("--stage-cap", metavar="RATE", help="of the staging (the drain's)")
     # --ext4 makes a run comparable with one that has a power fault; the difference was not
     # measured. It is off because the machine's own disk is faster. Use it for such a comparison. It
-    # has no journal entry; see docs/lab.md.
+    # has no journal entry; see lab/README.md.
     sub.add_argument("--ext4", action="store_true", help="use the disks that power faults need")
 
     command(persistent.up, "start a cluster and leave it running", scenario, loopback, directory)

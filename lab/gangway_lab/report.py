@@ -1,4 +1,4 @@
-"""Audits a lab's record, and makes the report that docs/lab.md describes."""
+"""Audits a lab's record, and makes the report that lab/README.md describes."""
 
 import json
 import re

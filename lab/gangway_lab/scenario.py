@@ -1,4 +1,4 @@
-"""A scenario file, parsed and checked. docs/scenarios.md describes every key."""
+"""A scenario file, parsed and checked. lab/scenarios.md describes every key."""
 
 import collections
 import dataclasses

@@ -67,7 +67,7 @@ def test_a_revoked_host_is_cut_off_and_its_guest_runs_on(lab):
 
 @pytest.mark.long
 def test_the_authority_is_replaced(lab):
-    """As docs/security.md says."""
+    """As docs/certificates.md says."""
     lab.up(scenario(vms(count=2)))
     old, new = lab.layout.certificates, lab.folder / "new"
     hosts = lab.hosts()

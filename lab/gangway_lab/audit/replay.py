@@ -31,7 +31,7 @@ def check_witnesses(layout, record):
 
 
 def floor(layout, record):
-    """floor_bytes, floor_seconds and content, as docs/lab.md defines them."""
+    """floor_bytes, floor_seconds and content, as lab/README.md defines them."""
     scenario, command = record.scenario, record.last("command")
     if not all(
         layout.guest_snapshot(guest.name).exists()

@@ -1,4 +1,4 @@
-"""Each control host is a host for guests too, under the same name, as docs/operations.md allows. So each
+"""Each control host is a host for guests too, under the same name, as docs/setup.md allows. So each
 name has two certificates. Both are rotated as documented, and `certs revoke --superseded` is run. It
 revokes the control hosts' current certificates, and the cluster has no control plane any more.
 With `control` the hosts for guests have names of their own.

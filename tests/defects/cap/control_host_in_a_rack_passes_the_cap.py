@@ -1,4 +1,4 @@
-"""operations.md puts the control hosts in racks. Here rack c1 has the coordinator and two hosts
+"""setup.md puts the control hosts in racks. Here rack c1 has the coordinator and two hosts
 for guests, behind one uplink, and `rack set-cap c1 80Mbps`. Nobody grants or charges what a
 control host sends and receives. So while a drain into c1 fills its cap, the calls of another
 drain, between two other racks, come on top. And export-image enters c1 at the holder's cap.

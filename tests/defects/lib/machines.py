@@ -297,7 +297,7 @@ class Fleet:
             self.power_on(name)
         each(self.wait_for_boot, ADDRESS)
         each(lambda name: self.sh(name, "dpkg -i /mnt/*.deb"), ADDRESS)
-        # From here on as docs/operations.md says, with one control host, one replica, and patience.
+        # From here on as docs/setup.md says, with one control host, one replica, and patience.
         keys = self.sh(
             CONTROL,
             f"""echo '/srv/vms 10.9.0.0/24({export})' >/etc/exports; systemctl enable -q --now nfs-server

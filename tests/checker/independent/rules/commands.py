@@ -1,4 +1,4 @@
-"""Commands do what their help and docs/operations.md say."""
+"""Commands do what their help and docs/maintenance.md say."""
 
 import math
 from itertools import combinations

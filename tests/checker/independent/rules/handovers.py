@@ -6,7 +6,7 @@ from ..record import POWER_FAULTS
 from .images import RETURN
 from .pages import undisturbed
 
-SLOW_SYNC = 1  # seconds: docs/scenarios.md
+SLOW_SYNC = 1  # seconds: lab/scenarios.md
 OUTAGES = ("kill", "pause", "partition", "one-way", *POWER_FAULTS)
 
 

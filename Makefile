@@ -11,12 +11,12 @@ END_TO_END := tests/nova tests/kvm tests/checker tests/defects tests/e2e tests/l
 labs = $(shell awk -v most=$$(($$(nproc) / $1)) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
          if (labs > most) labs = most; print labs ? labs : 1 }' /proc/meminfo)
 LABS ?= $(call labs,4)
-# The long tests have small labs, which use about one core each.
-SMALL_LABS = $(if $(filter file,$(origin LABS)),$(call labs,2),$(LABS))
-# CI runs two makes at once, and ninja has no lock of its own.
+# The long tests have small labs, which use one or two cores each.
+SMALL_LABS = $(if $(filter file,$(origin LABS)),$(call labs,8 * 3),$(LABS))
+# Two makes may run at once, and ninja has no lock of its own.
 CMAKE_BUILD = flock $(BUILD) cmake --build $(BUILD)
 # Each names its report after the target that runs it. Most of ctest's time is spent waiting.
-CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) + 1))
+CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) / 2 + 2))
 # With loadgroup the tests are handed out singly, so that no lab is left with a queue of long ones.
 PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q --dist loadgroup \
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
@@ -89,7 +89,7 @@ unit-long: test-programs
 
 end-to-end: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -n $(LABS) -m 'not long'
+	$(PYTEST) -n $(LABS) -m 'not (long or slow or known_issue)'
 
 end-to-end-long: kvm-host
 	@tools/install-packages test

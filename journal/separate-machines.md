@@ -92,6 +92,6 @@ The judge was written by a model that wrote none of Gangway. It held 391 request
 | 6 | The fullest second that is certain had 0.87 of the cap, and 0.92 and 0.97 without faults. Samples are 50 ms apart, so they do not exclude 1.02 and 1.05 there, and give no useful upper bound with faults |
 
 The lab's audit passed. **`tests/checker/check spread` objected twice**, by its rule 13: the two committed domains were rebooted, and not restored from an image.
-That rule is for emulated guests, and a domain's memory is never saved. The checker knows a domain only by a name that begins with `linux`. It has not been changed.
+That rule is for emulated guests, and a domain's memory is never saved. The checker knew a domain only by a name that begins with `linux`. It now takes the domains from the scenario.
 
 The guests' longest pause was 298 ms. Gangway's own report has one of 305 ms. Commits after `aa36e89a` have not run on separate machines.

@@ -1,4 +1,4 @@
-"""Rules 8, 11 and 38 pass what is right, and still catch what differs from it in one fact."""
+"""Rules 8, 11, 13 and 38 pass what is right, and still catch what differs from it in one fact."""
 
 from dataclasses import replace
 
@@ -6,7 +6,7 @@ import pytest
 
 from independent import rules
 from independent.record import Call, Fault
-from test_rules import GUEST, change, honest, last, line, stall, undo_the_handover
+from test_rules import GUEST, change, honest, last, line, reboot, stall, undo_the_handover
 
 
 def hold(record, guest, seconds):
@@ -37,6 +37,15 @@ def boot_a_domain(record, started="linux-1", host=None, seconds_before=1):
     record.calls.append(Call("virsh start", [started, host or first.host], begin, begin + 2, 0))
 
 
+def reboot_after_the_commit(record, domains, host="r2-h1", fault="power-loss"):
+    """`domains` is as on separate machines: each one's name, and whether it has autostart."""
+    reboot(record)
+    change(line(record, 3), host=host)
+    change(record.faults[0], do=fault)
+    record.domains = domains
+    record.calls = record.said("drain", "drains report")
+
+
 CASES = {
     "held by the campaign": (8, False, lambda r: hold(r, GUEST, 6)),
     "held for a small part of the pause": (8, True, lambda r: hold(r, GUEST, 1)),
@@ -64,6 +73,16 @@ CASES = {
     "another domain was started": (38, True, lambda r: boot_a_domain(r, started="linux-2")),
     "it was started on another host": (38, True, lambda r: boot_a_domain(r, host="r2-h2")),
     "it was started long before": (38, True, lambda r: boot_a_domain(r, seconds_before=20)),
+    "a domain has no image": (13, False, lambda r: reboot_after_the_commit(r, {GUEST: True})),
+    "only another is a domain": (13, True, lambda r: reboot_after_the_commit(r, {"other": True})),
+    "autostart": (38, False, lambda r: reboot_after_the_commit(r, {GUEST: True})),
+    "no autostart": (38, True, lambda r: reboot_after_the_commit(r, {GUEST: False})),
+    "autostart elsewhere": (38, True, lambda r: reboot_after_the_commit(r, {GUEST: True}, "r2-h2")),
+    "autostart with no new boot": (
+        38,
+        True,
+        lambda r: reboot_after_the_commit(r, {GUEST: True}, fault="kill"),
+    ),
 }
 
 

@@ -35,6 +35,8 @@ def pack(arguments):
         layout = Layout(arguments.logs / driver.FOLDER)
         contents["events"] = _events(layout)[0]
         contents["drains"] = layout.load_drain_reports()
+        domains = plan.scenario.domains()
+        contents["domains"] = {guest.name: guest.family.hardware.autostart for guest in domains}
     arguments.out.write_bytes(lzma.compress(json.dumps(contents).encode()))
     return 0
 

@@ -107,6 +107,11 @@ class Record:
     dead_copies: list = field(default_factory=list)  # (guest, host, at, whether it had started)
     dry_runs: list = field(default_factory=list)  # (at, the state before, the state after)
     troubles: list = field(default_factory=list)  # what the campaign waited for in vain
+    domains: dict[str, bool] | None = None  # by the scenario: whether each has autostart
+
+    def is_domain(self, guest: str) -> bool:
+        """A campaign lists no domains, but begins their names with "linux"."""
+        return guest.startswith("linux") if self.domains is None else guest in self.domains
 
     def time(self, unix_ms):
         return unix_ms / 1000 - self.unix_offset

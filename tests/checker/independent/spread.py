@@ -21,6 +21,7 @@ def load(files, struck=()):
     hosts = heard | {move[end] for move in moves for end in ("source", "destination")}
     racks = {host: host.rsplit("-h", 1)[0] for host in hosts if not host.startswith("control-")}
     record = Record(racks, events["command"]["cap"], skew=SKEW)
+    record.domains = driver["domains"]
     record.sampled = any(pack["one_in"] > 1 for pack in packs)
 
     for pack in packs:

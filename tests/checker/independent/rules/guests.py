@@ -57,7 +57,7 @@ def restarts_are_reported(record, story):
     if not asked:
         return
     told = Counter((event["subject"], event["kind"]) for event in asked[-1].reply)
-    for restart in (each for each in story.restarts if not each.guest.startswith("linux")):
+    for restart in (each for each in story.restarts if not record.is_domain(each.guest)):
         kind = restart.kind
         told[restart.guest, kind] -= 1
         if restart.line.at < asked[-1].begin and told[restart.guest, kind] < 0:

@@ -19,7 +19,7 @@ def last_told(story):
 def commits_wait_for_a_sync(record, story):
     """An image has the device state of the pause, so its sync begins after that."""
     for move in (move for moves in story.commits.values() for move in moves if move.pause):
-        if move.guest.startswith("linux"):
+        if record.is_domain(move.guest):
             continue
         rack = {host for host, its in record.racks.items() if its == record.racks[move.destination]}
         for fault in record.faults_in(move.pause.at, move.decided):

@@ -3,7 +3,8 @@
 import math
 from itertools import combinations
 
-from ..record import DISK_FAULTS
+from ..record import DISK_FAULTS, Record
+from .story import Restart
 
 REPAIR = 15  # seconds in which a lost or damaged copy is to be made again
 RETURN = 5  # seconds after a fault has been undone in which its host may still seem away
@@ -15,7 +16,7 @@ def may_be_gone(record, story, move, at):
         story.may_have(verb, move.guest, move.decided, at) for verb in ("image prune", "vm delete")
     ):
         return True
-    if move.guest.startswith("linux"):
+    if record.is_domain(move.guest):
         return True
     losses = [f for f in record.faults_in(move.opened, at) if f.do in DISK_FAULTS]
     disks = [(host, f.begin) for f in losses for host in f.hosts if host in record.racks]
@@ -25,14 +26,21 @@ def may_be_gone(record, story, move, at):
     )
 
 
+def is_autostart(record: Record, restart: Restart) -> bool:
+    """Whether the domain has autostart, and its host has lost power since it last ran."""
+    has_autostart = (record.domains or {}).get(restart.guest, False)
+    line = restart.line
+    return has_autostart and record.lost_power(line.host, restart.before.at, line.at)
+
+
 def restarts_use_the_image(record, story):
     for restart in story.restarts:
         guest, line = restart.guest, restart.line
         move = story.last_commit(guest, line.at)
-        if guest.startswith("linux"):
+        if record.is_domain(guest):
             if restart.kind == "restored":
                 yield 38, line.at, f"{guest} was restored, though it can write to a disk"
-            elif not any(
+            elif not is_autostart(record, restart) and not any(
                 call.arguments == [guest, line.host] and call.begin < line.at < call.end + RETURN
                 for call in record.said("virsh start")
             ):
@@ -65,7 +73,7 @@ def handovers_are_undone_only_by_a_loss(record, story):
         after = next((line for line in lines if line.at > move.decided - record.skew), None)
         if after and move.pause and after.copy != move.pause.copy:
             kept = not record.lost_power(move.source, move.pause.at, after.at)
-            if kept and not guest.startswith("linux"):
+            if kept and not record.is_domain(guest):
                 yield 46, after.at, f"{guest} began anew, though {move.source} had its paused instance"
 
 
@@ -91,7 +99,7 @@ def exports_are_the_image(record, story):
             for move in story.commits.get(guest, [])
             if move.decided <= call.end and (not surely or move.decided >= surely.decided)
         ]
-        if call.ok and guest.startswith("linux"):
+        if call.ok and record.is_domain(guest):
             yield 38, call.end, f"{guest} was exported, though a domain has no image"
         elif call.ok:
             pauses = [move.pause for move in possible if move.pause]
@@ -145,7 +153,7 @@ def images_have_two_copies(record, story):
 def domains_have_no_image(record, story):
     for call in (call for call in record.said("vm list") if call.ok):
         for vm in call.reply:
-            if vm["name"].startswith("linux") and vm["image_hosts"]:
+            if record.is_domain(vm["name"]) and vm["image_hosts"]:
                 yield 38, call.end, f"{vm['name']} has an image, which can never be restored"
 
 

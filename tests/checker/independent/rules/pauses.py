@@ -67,7 +67,7 @@ def refusals_have_evidence(record, story):
                 if drain.end - since < PREDICTION_STANDS - record.skew:
                     yield 37, drain.end, f"{guest} was refused on a brief prediction: {refusal}"
                 continue
-            if guest.startswith("linux") and "stopped in vain" in refusal["reason"]:
+            if record.is_domain(guest) and "stopped in vain" in refusal["reason"]:
                 if (stops := stops_since_a_fault(record, story, name, tries)) < STOPS_IN_VAIN:
                     yield 37, drain.end, f"{guest} was refused after {stops} late pauses: {refusal}"
                 continue
@@ -122,7 +122,7 @@ def domains_are_seldom_stopped_in_vain(
         if len(limits) > 1 or not undisturbed(record, drain):
             continue
         moves = [move for move in story.moves.values() if move.gang == name]
-        for guest in {move.guest for move in moves if move.guest.startswith("linux")}:
+        for guest in {move.guest for move in moves if record.is_domain(move.guest)}:
             stops = sum(late_pauses(story, move) for move in moves if move.guest == guest)
             if stops > STOPS_IN_VAIN:
                 yield 37, drain.begin, f"{name} stopped {guest} in vain {stops} times"

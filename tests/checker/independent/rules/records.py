@@ -83,7 +83,7 @@ def guests_keep_their_identity(record, story):
 
 def definitions_follow(record, story):
     for rest in (rest for rest in record.rests if rest.get("definitions")):
-        for vm in (vm for vm in rest["vms"] if vm["name"].startswith("linux")):
+        for vm in (vm for vm in rest["vms"] if record.is_domain(vm["name"])):
             name = vm["name"]
             found, first = (each["definitions"].get(name, []) for each in (rest, record.rests[0]))
             if found != [[vm["host"], *kept] for _, *kept in first]:

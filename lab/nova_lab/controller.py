@@ -9,6 +9,7 @@ from .api import CINDER, GLANCE, KEYSTONE, LOGIN, NEUTRON, NOVA, PLACEMENT, REGI
 from .api import Api, wait_for_port
 from .site import CONTROLLER, PATIENCE, Compute, Site
 
+_EPMD_PORT = 4369
 _MARIADB_PORT = 3306
 _RABBITMQ_PORT = 5672
 
@@ -44,6 +45,7 @@ def _start_queue(site: Site) -> None:
     timeouts = f"heartbeat = {PATIENCE}\nhandshake_timeout = {PATIENCE * 1000}"
     config.write_text(f"loopback_users.guest = false\n{timeouts}\n")
     site.start("epmd", "epmd")
+    wait_for_port(site, _EPMD_PORT)  # or RabbitMQ starts its own, and this one ends
     site.start(
         "rabbitmq",
         "env",

@@ -35,6 +35,8 @@ class LoopDriver(VolumeDriver):  # type: ignore[misc]
 
     def check_for_setup_error(self) -> None:
         self._folder.mkdir(exist_ok=True)
+        self._folder.chmod(0o700)
+        os.chown(self._folder, QEMU_USER_ID, QEMU_USER_ID)
 
     def get_volume_stats(self, refresh: bool = False) -> dict[str, str]:
         return {
@@ -54,8 +56,10 @@ class LoopDriver(VolumeDriver):  # type: ignore[misc]
         self._held[volume.id] = os.open(device, os.O_RDONLY)
         linux.tool("losetup", "--detach", device)
         path.unlink()
-        os.mknod(path, stat.S_IFBLK | 0o600, os.stat(device).st_rdev)
-        os.chown(path, QEMU_USER_ID, QEMU_USER_ID)
+        os.mknod(path, stat.S_IFBLK, os.stat(device).st_rdev)
+        # Real hosts have a node each. These share one, which a source's libvirt may give to root
+        # while the destination still has to open it. So only its folder keeps others out.
+        path.chmod(0o666)
 
     def delete_volume(self, volume: Any) -> None:
         (self._folder / volume.id).unlink(missing_ok=True)

@@ -30,7 +30,7 @@ def demo() -> None:
 
     with cloud.temporary(_SERVERS) as site:
         watched = servers.watch_all(site)
-        listing = "openstack server list --long -c Name -c Status -c Host"
+        listing = "openstack server list -c Name -c Status -c Host"
         for command in (listing, "gangway drain r01", listing, "openstack compute service list"):
             show(command)
         for server in watched:

@@ -47,6 +47,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
     def _is_moving(self, uuid: str) -> bool:
         return uuid in self._migrating or bool(self._departures_of(uuid))
 
+    def _has_started(self) -> bool:
+        return bool(self._manager.rt.pci_tracker)  # the last thing that a starting manager makes
+
     # ---- Starting
 
     def init_host(self, host: str) -> None:
@@ -77,7 +80,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         utils.spawn(self._poll, self._host.get_hostname())
 
     def _resume(self, departure: Departure, is_noted: bool, init: Callable[..., None]) -> None:
-        while not self._manager.rt.pci_tracker:  # the last thing that a starting manager makes
+        while not self._has_started():
             time.sleep(_POLL_SECONDS)
         context = contexts.get_admin_context()
         self._end(context, departure, departure.outcome(context) if is_noted else "unknown")
@@ -207,7 +210,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """Returns the instance as it is afterwards, or None if it is deleted."""
         for departure in self._departures_of(instance.uuid):
             departure.claim.abort()
-        while self._is_moving(instance.uuid):
+            departure.claim.outcome(on_arrival=lambda: None)
+        # A manager destroys evacuated instances as it starts, and no departure ends before that.
+        while self._is_moving(instance.uuid) and self._has_started():
             time.sleep(_POLL_SECONDS)
         return records.find_instance(context, instance.uuid)
 

@@ -96,6 +96,29 @@ def test_without_the_driver_instances_are_only_listed():
         server.check("r01")
 
 
+def test_a_source_returns_after_what_stayed_was_evacuated(site, server):
+    source, api = server.host(), Api(site)
+    service = f"/os-services/{service_of(site, source)['id']}"
+    status = lambda: server.migrations()[-1]["status"]
+    with never_twice(server):
+        with held(site, server, "copying") as is_caught:
+            drain = Drain(site, server.rack())
+            drain.wait_for("the move", is_caught)
+            mend = strike(site, "power", source)
+        assert drain.status() == 3
+        api.put(NOVA, service, {"forced_down": True})
+        server.act("evacuate", {})
+        site.wait_for("the evacuation", lambda: status() not in ("accepted", "pre-migrating"))
+        assert status() == "done"
+        mend()
+        site.wait_for("the source to start", lambda: status() == "completed")
+        api.put(NOVA, service, {"forced_down": False})
+        server.connect()
+        server.check(server.rack())
+        assert server.host() != source
+        drain.uncordon()
+
+
 @pytest.mark.parametrize("fault, end, phase, wish", CASES)
 def test_one_copy_runs_and_all_records_agree(site, server, fault, end, phase, wish):
     rack = server.rack()

@@ -32,6 +32,7 @@ def test_a_drain_outlasts_nova_compute_and_an_evacuation():
             status = lambda: server.migrations()[-1]["status"]
             site.wait_for("the evacuation", lambda: status() not in ("accepted", "pre-migrating"))
             assert status() in ("failed", "error")
+            site.wait_for("its rollback", lambda: not server.details()["OS-EXT-STS:task_state"])
             assert not drain.has_said_safe()
 
             api.put(NOVA, f"/os-services/{service['id']}", {"forced_down": False})
@@ -48,6 +49,7 @@ def test_a_drain_outlasts_nova_compute_and_an_evacuation():
             # Under software emulation, QEMU 7.2's own migration can miss a running guest's writes.
             server.act("pause")
             site.wait_for("the pause", lambda: server.details()["status"] == "PAUSED")
+            servers.wait_until_enabled(site)  # a periodic task may have put back an old trait
             server.migrate(SOURCE)
             server.act("unpause")
             server.check("r01")

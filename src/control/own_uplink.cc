@@ -5,6 +5,7 @@
 #include "etcd/supervisor/member.h"
 #include "net/resolve.h"
 #include "net/socket_traffic.h"
+#include "nova/http.h"
 
 namespace gangway::control {
 namespace {
@@ -105,6 +106,9 @@ Task<proto::CallBytes> OwnUplink::measure() {
     const net::TcpInfo kernel = connection->tcp_info();
     add_growth(sum, seen.bytes, kernel.wire_bytes, kernel.wire_bytes_received);
   }
+  const auto openstack = nova::HttpClient::take_traffic();  // each call has a connection of its own
+  sum.set_out(sum.out() + openstack.sent);
+  sum.set_in(sum.in() + openstack.received);
   co_return sum;
 }
 

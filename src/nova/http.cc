@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "net/resolve.h"
+#include "net/tcp_info.h"
 
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -20,6 +21,7 @@ using Stream = asio::ssl::stream<boost::beast::tcp_stream>;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReplyTimeout = 20s;
 constexpr size_t kMaxReplyBytes = 64 * kMiB;
+constexpr size_t kBytesToClose = 2 * net::kPacketHeaders;  // each way, after the last count
 
 Task<> connect(Stream& stream, const Endpoint& to) {
   boost::system::error_code is_a_name;
@@ -68,6 +70,8 @@ Endpoint Endpoint::parse(std::string_view url) {
   return endpoint;
 }
 
+HttpClient::Traffic HttpClient::traffic_;
+
 HttpClient::HttpClient(const Path& ca_file) try {
   tls_.set_verify_mode(asio::ssl::verify_peer);
   SSL_CTX_set_min_proto_version(tls_.native_handle(), TLS1_2_VERSION);
@@ -78,7 +82,14 @@ HttpClient::HttpClient(const Path& ca_file) try {
 
 Task<HttpClient::Response> HttpClient::send(Endpoint to, Request request) {
   Stream stream(loop(), tls_);
+  const auto count_traffic = [&socket = stream.next_layer().socket()] {
+    if (!socket.is_open()) return;  // after a timeout
+    const net::TcpInfo kernel = net::tcp_info_of(socket.native_handle());
+    traffic_.sent += kernel.wire_bytes + kBytesToClose;
+    traffic_.received += kernel.wire_bytes_received + kBytesToClose;
+  };
   if (const auto error = co_await try_await(connect(stream, to))) {
+    count_traffic();
     const auto verdict = SSL_get_verify_result(stream.native_handle());
     if (verdict == X509_V_OK)
       throw Error(Error::kFailed, "connecting to {}: {}", to.authority, error->what());
@@ -96,12 +107,11 @@ Task<HttpClient::Response> HttpClient::send(Endpoint to, Request request) {
   message.prepare_payload();
   stream.next_layer().expires_after(kReplyTimeout);
   Response response;
-  if (const auto error =
-          co_await try_await(to.has_tls ? nova::exchange(stream, message)
-                                        : nova::exchange(stream.next_layer(), message),
-                             response)) {
-    throw Error(Error::kUnknown, "{} has not answered: {}", to.authority, error->what());
-  }
+  const auto error = co_await try_await(
+      to.has_tls ? nova::exchange(stream, message) : nova::exchange(stream.next_layer(), message),
+      response);
+  count_traffic();
+  if (error) throw Error(Error::kUnknown, "{} has not answered: {}", to.authority, error->what());
   co_return response;
 }
 

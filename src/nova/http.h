@@ -38,7 +38,14 @@ class HttpClient {
   // Throws Error::kFailed if the request was not sent, and Error::kUnknown if it may have been.
   Task<Response> send(Endpoint to, Request request);
 
+  // What all clients' calls have put on the wire since this was last asked, with packets' headers.
+  struct Traffic {
+    uint64_t sent = 0, received = 0;
+  };
+  static Traffic take_traffic() { return std::exchange(traffic_, {}); }
+
  private:
+  static Traffic traffic_;
   asio::ssl::context tls_{asio::ssl::context::tls_client};
 };
 

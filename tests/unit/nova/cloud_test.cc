@@ -40,6 +40,17 @@ TEST_F(NovaClient, LogsInOnceAndAgainWhenItsTokenIsRefused) {
               Fails(Error::kConflict, "Nova answers 409: It is in a task."));
 }
 
+TEST_F(NovaClient, CountsEachCallsBytesOnceForTheCap) {
+  Cloud cloud(mock_.settings(scratch_));
+  mock_.services["h1"].reason = std::string(100'000, 'x');
+  HttpClient::take_traffic();
+  result_of(cloud.services());
+  EXPECT_GT(HttpClient::take_traffic().received, 100'000);
+  result_of(cloud.disable("h1", std::string(50'000, 'x')));
+  EXPECT_GT(HttpClient::take_traffic().sent, 50'000);
+  EXPECT_EQ(HttpClient::take_traffic().sent, 0);
+}
+
 TEST_F(NovaClient, LogsInWithAnApplicationCredential) {
   CloudSettings settings = mock_.settings(scratch_);
   settings.application_credential = "id";

@@ -39,9 +39,16 @@ Task<> remove_moves(ClusterView& cluster, const std::string& gang) {
     return cluster.ledger.hosts.find(end) != nullptr ||
            cluster.ledger.hosts.unreadable().contains(end);
   };
+  Names in_nova;  // until Nova agrees, only the verdict keeps it from starting a second copy
+  for (const auto& [uuid, stored] : cluster.ledger.nova.all()) {
+    if (stored.record.drain() == gang) in_nova.insert(stored.record.guest());
+  }
   std::vector<std::string> settled;
   for (const std::string& name : cluster.records.moves_of(gang)) {
-    if (std::ranges::none_of(cluster.ledger.moves.find(name)->domain().unsettled(), is_awaited))
+    const proto::MoveRecord& move = *cluster.ledger.moves.find(name);
+    if (std::ranges::none_of(move.domain().unsettled(), is_awaited) &&
+        !in_nova.contains(move.guest()) &&
+        !cluster.ledger.nova.unreadable().contains(move.domain().definition().libvirt().uuid()))
       settled.push_back(name);
   }
   return remove(cluster, cluster.ledger.moves, std::move(settled));

@@ -84,6 +84,15 @@ Task<std::vector<Migration>> Cloud::live_migrations(std::string uuid) {
   co_return migrations;
 }
 
+Task<std::map<std::string, std::string>> Cloud::migrations_from(std::string host) {
+  const Json reply =
+      co_await session_.call(kNova, "GET", "/os-migrations?source_compute=" + escaped(host));
+  std::map<std::string, std::string> instances;
+  for (const Json& each : reply.at("migrations"))
+    instances[text_at(each, "uuid")] = text_at(each, "instance_uuid");
+  co_return instances;
+}
+
 // Nova lists an instance's actions with the latest first. An event's traceback has no message.
 Task<std::string> Cloud::why_migration_failed(std::string uuid) {
   const std::string path = "/servers/" + escaped(uuid) + "/os-instance-actions";

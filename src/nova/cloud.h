@@ -50,6 +50,8 @@ class Cloud {
   Task<> migrate(std::string uuid, std::string host);  // it returns before there is a Migration
   Task<std::vector<Migration>> live_migrations(std::string uuid);  // the latest first
   Task<std::string> why_migration_failed(std::string uuid);        // its latest; it may be empty
+  // The instances of its latest migrations of any kind, by the migration's UUID.
+  Task<std::map<std::string, std::string>> migrations_from(std::string host);
 
   Task<std::map<std::string, ComputeService>> services();  // by host
   Task<> disable(std::string service, std::string reason);

@@ -41,6 +41,7 @@ class MockOpenStack {
     int64_t vcpus = 1;
     std::vector<nova::Migration> migrations;
     std::string destination;  // of the last
+    std::map<std::string, std::string> extra_specs;
   };
 
   std::string url, catalog_url;
@@ -49,7 +50,9 @@ class MockOpenStack {
   int logins = 0;
   std::map<std::string, Instance> instances;  // by UUID
   std::map<std::string, nova::ComputeService> services;
-  std::map<std::string, int64_t> vcpus;  // of each host
+  std::map<std::string, int64_t> vcpus;                    // of each host
+  std::map<std::string, std::vector<std::string>> traits;  // likewise
+  std::map<std::string, std::string> other_allocations;    // each one's host, by consumer
   std::vector<nova::ServerGroup> groups;
   int migrate_status = 202;  // it migrates whatever this is
   std::function<Task<>(std::string uuid)> on_migrate;
@@ -99,13 +102,15 @@ class MockOpenStack {
       return {200, {{"servers", list}}};
     }
     if (words[1] == "os-migrations") {
-      const auto found = instances.find(words.back());
-      for (const auto& each :
-           found != instances.end() ? found->second.migrations : Instance().migrations) {
-        list.push_back({{"id", each.id},
-                        {"uuid", each.uuid},
-                        {"source_compute", each.source},
-                        {"status", each.status}});
+      for (const auto& [uuid, instance] : instances) {
+        for (const auto& each : instance.migrations) {
+          if (uuid != words.back() && each.source != words.back()) continue;
+          list.push_back({{"id", each.id},
+                          {"uuid", each.uuid},
+                          {"instance_uuid", uuid},
+                          {"source_compute", each.source},
+                          {"status", each.status}});
+        }
       }
       return {200, {{"migrations", list}}};
     }
@@ -152,6 +157,7 @@ class MockOpenStack {
     const nova::Server& server = instances.at(uuid).server;
     return {{"id", uuid},
             {"status", server.status},
+            {"flavor", {{"extra_specs", instances.at(uuid).extra_specs}}},
             {"OS-EXT-SRV-ATTR:host", server.host},
             {"OS-EXT-STS:task_state", server.task.empty() ? Json() : Json(server.task)}};
   }
@@ -179,6 +185,11 @@ class MockOpenStack {
 
   Json answer_as_placement(const std::vector<std::string>& words) const {
     Json reply{{"allocations", Json::object()}};
+    for (const auto& [host, names] : traits) reply["provider_summaries"][host]["traits"] = names;
+    for (const auto& [consumer, host] : other_allocations) {
+      if (words.size() > 2 && words[2] == host)
+        reply["allocations"][consumer]["resources"]["VCPU"] = 1;
+    }
     for (const auto& [host, capacity] : vcpus) {
       int64_t used = 0;
       for (const auto& [uuid, each] : instances) {

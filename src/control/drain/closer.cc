@@ -19,6 +19,7 @@ constexpr Duration kRefusalStands = 1s;
 constexpr Duration kHostsWait = 60s;
 constexpr Duration kFirstHostsPoll = 5ms;  // mostly only a notice is still on its way
 constexpr Duration kHostsPollInterval = 100ms;
+constexpr Duration kNovaPollInterval = 1s;
 
 // A host that fencing has just switched off may be back in a moment. That is worth waiting for,
 // unless the drain cannot succeed anyway.
@@ -116,13 +117,15 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
                                   : "libvirt: " + in_libvirt;
     if (state_.awaited_on_hosts.empty() && why_not_emptied(cluster_.records, state_.record).empty())
       state_.awaited_on_hosts = why_spare_copy_may_live(evidence);
+    const std::string in_nova = awaited_nova_task(cluster_.records, state_.record, evidence);
+    if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = in_nova;
     if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
         !is_empty() || state_.record.state() != proto::DrainRecord::RUNNING ||
         cluster_.term.over()) {
       state_.awaited_on_hosts.clear();
       co_return evidence;
     }
-    co_await sleep(rest);
+    co_await sleep(evidence.nova_tasks.empty() ? rest : kNovaPollInterval);
   }
 }
 

@@ -1,7 +1,6 @@
 #include "control/drain/safety.h"
 
 #include "control/controllers/domain_troubles.h"
-#include "control/nova/hooks.h"
 #include "control/requests/accepted_store.h"
 #include "control/roll_call.h"
 #include "ledger/rules/staging.h"
@@ -112,7 +111,10 @@ std::vector<std::string> inactive_domains(const ClusterView& cluster,
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
   Names hosts;
   for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
+  // Nova comes first, so that libvirt lists an instance whose task has just ended.
+  NovaTasks nova_tasks = co_await find_nova_tasks(cluster, hosts);
   SafetyEvidence evidence = co_await ask_libvirts(cluster, std::move(hosts));
+  evidence.nova_tasks = std::move(nova_tasks);
   evidence.logs = co_await list_open_logs(cluster, drains);
   for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.asked);
   co_return evidence;
@@ -125,8 +127,19 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
   if (const std::string what = awaited_of_nova(cluster, drain); reason.empty() && !what.empty())
     reason = "it waits for " + what;
   if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
+  if (const auto what = awaited_nova_task(cluster.records, drain, evidence);
+      reason.empty() && !what.empty())
+    reason = "it waits for " + what;
   if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;
+}
+
+std::string awaited_nova_task(const Records& records, const proto::DrainRecord& drain,
+                              const SafetyEvidence& evidence) {
+  for (const auto& [host, task] : evidence.nova_tasks) {
+    if (!task.empty() && records.covers(drain, host)) return task;
+  }
+  return "";
 }
 
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,

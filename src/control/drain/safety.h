@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/drain/open_logs.h"
+#include "control/nova/hooks.h"
 
 namespace gangway::control {
 
@@ -12,6 +13,7 @@ struct SafetyEvidence {
   Names off;        // hosts that gave no list, and are known to be off
   Names answering;  // hosts that were confirmed off, but whose addresses answer
   OpenLogs logs;
+  NovaTasks nova_tasks;
   Names with_spare_copies;  // or that may have some: see ask_about_spare_copies()
 };
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
@@ -26,6 +28,10 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
 // The part of that which is about libvirt. Silence is not "no domain".
 std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
                                      const SafetyEvidence& evidence);
+
+// The part of that which is about Nova's own tasks. It completes "it waits for".
+std::string awaited_nova_task(const Records& records, const proto::DrainRecord& drain,
+                              const SafetyEvidence& evidence);
 
 // The part of that which is about one host that has given no list.
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,

@@ -19,6 +19,11 @@ void ask_nova_ahead(DrainState& state);
 // for", or is empty.
 std::string awaited_of_nova(const ClusterView& cluster, const proto::DrainRecord& drain);
 
+// By host: an instance that Nova itself is building, moving or starting, and that has an allocation
+// there. libvirt may not have it yet. Each text completes "it waits for", or is empty.
+using NovaTasks = std::map<std::string, std::string>;
+Task<NovaTasks> find_nova_tasks(ClusterView& cluster, Names hosts);
+
 Task<std::vector<proto::Finding>> examine_nova(ClusterView& cluster);
 
 }  // namespace gangway::control

@@ -2,6 +2,7 @@
 
 #include "control/nova/capacity.h"
 #include "control/nova/cordons.h"
+#include "control/nova/hooks.h"
 #include "control/nova/migration.h"
 #include "proto/doctor.pb.h"
 
@@ -15,7 +16,8 @@ class Nova {
       : cluster_(cluster), cloud_(std::move(settings)) {}
 
   void step(const Changes& changes);
-  Task<std::vector<proto::Finding>> examine();  // for `gangway doctor`
+  Task<std::vector<proto::Finding>> examine();                          // for `gangway doctor`
+  Task<> find_tasks(std::vector<std::string> hosts, NovaTasks& tasks);  // adds each as it is known
 
   NovaMigration* migration_of(const std::string& guest) const {  // null if it has none
     return value_at(migrations_, guest).get();

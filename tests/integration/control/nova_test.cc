@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "agent/nova/claims.h"
+#include "control/controllers/record_gc.h"
 #include "control/nova/hooks.h"
 #include "control/reconciler.h"
 #include "fixture.h"
@@ -28,13 +31,7 @@ class NovaTest : public CoordinatorTest {
     }
     CoordinatorTest::test([&]() -> Task<> {
       for (const std::string& host : {kSource, kFirst, kSecond}) co_await add_compute_host(host);
-      for (int i = 1; i <= instances; ++i) {
-        auto& domain =
-            *racks_->start_domain(kSource, fmt::format("i{}", i), i, kGuest).mutable_libvirt();
-        domain.set_manager(ledger::kNova);
-        domain.add_needs(ledger::kDriverNeed);
-        mock_.instances[domain.uuid()].server = {in_nova(kSource), "ACTIVE"};
-      }
+      for (int i = 1; i <= instances; ++i) start_instance(i);
       co_await coordinator().catch_up();
       for (const std::string& host : {kSource, kFirst, kSecond})
         co_await eventually([&] { return !cluster().inventory.listing(host).nova.host().empty(); });
@@ -44,6 +41,14 @@ class NovaTest : public CoordinatorTest {
       is_driver_dead_ = true;
       co_await eventually([&] { return migrating_.use_count() == 1; });
     });
+  }
+
+  void start_instance(int i) {
+    auto& domain =
+        *racks_->start_domain(kSource, fmt::format("i{}", i), i, kGuest).mutable_libvirt();
+    domain.set_manager(ledger::kNova);
+    domain.add_needs(ledger::kDriverNeed);
+    mock_.instances[domain.uuid()].server = {in_nova(kSource), "ACTIVE"};
   }
 
   Task<> add_compute_host(std::string host) {
@@ -147,6 +152,54 @@ TEST_F(NovaTest, IsSafeOnlyOnceNovaHasCompletedWhicheverCoordinatorAsked) {
   });
 }
 
+TEST_F(NovaTest, ADrainWaitsForAnInstanceThatIsBeingBuiltAndMovesIt) {
+  test(0, [&]() -> Task<> {
+    instance().server = {"", "BUILD", "scheduling"};
+    instance().destination = in_nova(kSource);
+    const api::Drain started = co_await start(request("r3", "r2"));
+    api::Drain seen;
+    co_await eventually([&] {
+      seen = coordinator().reconciler()->progress(started.id());
+      return seen.state() == proto::DrainRecord::FINISHED ||
+             seen.waiting_for().starts_with("Nova to finish");
+    });
+    EXPECT_THAT(seen.waiting_for(), HasSubstr(kUuid + " (scheduling), which needs " + kSource));
+    start_instance(1);
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+    EXPECT_NE(instance().server.host, in_nova(kSource));
+  });
+}
+
+TEST_F(NovaTest, IsNotSafeWhileNovaMayStartAnInstanceThere) {
+  test(0, [&]() -> Task<> {
+    const api::Drain drained = co_await drain("r3", "r2");
+    const auto why_not = [&](nova::Server server) -> Task<std::string> {
+      instance().server = std::move(server);
+      co_return (co_await finish(drained)).not_safe_because();
+    };
+    const std::string here = in_nova(kSource), there = in_nova(kFirst);
+    const std::vector<nova::Server> busy{{here, "BUILD"},
+                                         {here, "SHUTOFF", "powering-on"},
+                                         {there, "MIGRATING", "migrating"},
+                                         {there, "RESIZE", "resize_prep"},
+                                         {there, "REBUILD", "rebuilding"},
+                                         {"", "SHELVED_OFFLOADED", "unshelving"}};
+    const nova::Server stopped{here, "SHUTOFF"}, away{there, "ACTIVE"},
+        reverting{there, "REVERT_RESIZE", "resize_reverting"};
+    mock_.other_allocations = {{kUuid, here}, {"leaked", here}};
+    for (const nova::Server& server : busy)
+      EXPECT_THAT(co_await why_not(server), HasSubstr(kUuid)) << server.status;
+    EXPECT_EQ(co_await why_not(stopped), "");
+    EXPECT_EQ(co_await why_not(away), "");
+
+    instance().migrations = {{1, "resize", here, "reverting"}};
+    mock_.other_allocations = {{"resize", here}};
+    EXPECT_THAT(co_await why_not(reverting), HasSubstr(kUuid));
+    mock_.token = mock_.password = "changed";
+    EXPECT_THAT(co_await why_not(away), HasSubstr("OpenStack to say what needs " + kSource));
+  });
+}
+
 TEST_F(NovaTest, AsksOnceForEachAttemptEvenIfNovasAnswerIsLost) {
   test(1, [&]() -> Task<> {
     mock_.migrate_status = 504;
@@ -216,6 +269,33 @@ TEST_F(NovaTest, HasTheDestinationFinishOnceTheSourceIsKnownToBeOff) {
   });
 }
 
+TEST_F(NovaTest, AVerdictOutlastsItsDrainUntilNovaAgrees) {
+  test(1, [&]() -> Task<> {
+    holds_completion_ = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] {
+      return racks_->libvirt(kSource).domains.empty() &&
+             std::ranges::all_of(Names{kSource, kFirst, kSecond}, [&](const std::string& host) {
+               return cluster().records.unsettled_on(host).empty();
+             });
+    });
+    api::UpdateDrain cancellation;
+    cancellation.set_id(started.id());
+    cancellation.set_action(api::UpdateDrain::CANCEL);
+    co_await drain_api().update_drain(cancellation, "ada");
+    co_await finish(started);
+    for (int i = 0; i < 20; ++i) co_await drain("r3-h01");
+    co_await eventually([&] { return control_->ledger.drains.find(started.id()) == nullptr; });
+    co_await gc_records(cluster());
+    EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
+
+    holds_completion_ = false;
+    co_await eventually([&] { return control_->ledger.nova.all().empty(); });
+    co_await gc_records(cluster());
+    co_await eventually([&] { return verdicts().empty(); });
+  });
+}
+
 TEST_F(NovaTest, AnUncordonEnablesOnlyWhatItsCordonDisabled) {
   test(0, [&]() -> Task<> {
     nova::ComputeService &own = mock_.services[in_nova(kFirst)],
@@ -254,6 +334,20 @@ TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
     EXPECT_THAT(co_await plan(), UnorderedElementsAre(kSecond, kSecond, kSecond));
     mock_.services[in_nova(kSecond)].is_disabled = true;
     EXPECT_THAT(co_await plan(), UnorderedElementsAre(kFirst, kFirst, kFirst));
+  });
+}
+
+// Both expectations fail: see docs/known-issues.md.
+TEST_F(NovaTest, KnownIssuePlansIgnoreSoftGroupsAndTraits) {
+  test(2, [&]() -> Task<> {
+    mock_.groups = {{"db", "soft-affinity", 1, {kUuid, SimulatedRacks::uuid(2)}}};
+    auto fates = co_await plan();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*fates.begin(), *fates.rbegin()), kSecond);
+    mock_.groups.clear();
+    mock_.traits[in_nova(kFirst)] = {"CUSTOM_FAST"};
+    for (auto& [uuid, each] : mock_.instances) each.extra_specs["trait:CUSTOM_FAST"] = "required";
+    fates = co_await plan();
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fates, testing::Each(kFirst)), kSecond);
   });
 }
 

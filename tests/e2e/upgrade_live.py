@@ -28,17 +28,24 @@ for config; do :; done
 '{old}/gangwayd' --version | grep -q 'protocol 5' && sed -i '/^rack = "outside"/d' "$config"
 exec '{old}/gangwayd' "$@"
 """
+# The lab's own commands, such as `vm create`, come from the release of the first control host.
+CLIENT = """#!/bin/sh
+[ -e '{control}/upgraded' ] && exec '{new}/gangway' "$@"
+exec '{old}/gangway' "$@"
+"""
 TABLES = "guests moves drains retired events groups places leftovers take-ups".split()
 
 
-def mixed_programs(folder, old):
+def mixed_programs(lab, old):
+    folder, control = lab.folder, lab.layout.host("control-1").home
     (folder / "bin").mkdir()
     (folder / "lib").symlink_to(BIN.parent / "lib")
     shutil.copy(BIN / "gangway-lab", folder / "bin")
-    for program in ("gangway", "gangway-guest", "gangway-slow-sync"):
+    for program in ("gangway-guest", "gangway-slow-sync"):
         (folder / "bin" / program).symlink_to(BIN / program)
-    (folder / "bin/gangwayd").write_text(SWITCH.format(new=BIN, old=old))
-    (folder / "bin/gangwayd").chmod(0o755)
+    for program, script in (("gangwayd", SWITCH), ("gangway", CLIENT)):
+        (folder / "bin" / program).write_text(script.format(new=BIN, old=old, control=control))
+        (folder / "bin" / program).chmod(0o755)
     return folder / "bin"
 
 
@@ -122,7 +129,7 @@ def records_in(lab):
 def old(request, lab, monkeypatch):
     """The old release's `gangway`. The lab starts with that release's daemons."""
     programs = Path(request.param).resolve()
-    monkeypatch.setattr(harness, "BIN", mixed_programs(lab.folder, programs))
+    monkeypatch.setattr(harness, "BIN", mixed_programs(lab, programs))
     return functools.partial(execute, programs / "gangway", "--config", lab.layout.client_config)
 
 

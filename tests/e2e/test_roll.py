@@ -71,6 +71,7 @@ def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
     assert "no rack r09" in roll(lab, "r09", *words, status=2)
     assert "named twice" in roll(lab, "r01", *words, status=2)
     assert "time of day" in roll(lab, *words, "--until", "25:00", status=2)
+    assert "is blank" in roll(lab, *RACKS, "--run", " ", status=2)
     assert "About 4 moves" in roll(lab, *words, "--dry-run")
     assert not ask(lab, "rolls", "list")
 

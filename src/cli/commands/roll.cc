@@ -36,6 +36,11 @@ struct Options : DrainOptions {
 bool is_open(const Roll& roll) { return roll.state() <= Roll::STOPPED; }
 
 api::RollRequest roll_request_for(const Options& options) {
+  // Unset variables, as in "$PATCH $OPTIONS", leave a command that does nothing and succeeds.
+  for (const std::string& command : {options.commands.run, options.commands.check}) {
+    if (!command.empty() && command.find_first_not_of(" \t\r\n") == std::string::npos)
+      throw Error(Error::kInvalid, "the command after --run or --check is blank");
+  }
   api::RollRequest request;
   request.mutable_racks()->Add(options.racks.begin(), options.racks.end());
   *request.mutable_drain() = request_for(options);

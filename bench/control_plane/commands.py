@@ -25,8 +25,20 @@ QUESTIONS = [
     "uncordon r001 --return --dry-run",
     f"roll {RACKS} --run true --dry-run",
     "rolls list",
+    "rolls report",
+    "drains report",
+    "drain r005 r006 --dry-run",
+    "stage r005 --dry-run",
+    "doctor r005",
+    "doctor",
 ]
 CHANGES = [
+    "cordon r009",
+    "uncordon r009",
+    "group set db --separate-racks",
+    "stage r006 --detach",
+    "drain r005 --detach",
+    "drains set-max-pause 2s",
     "vm move r007-h07-g07 --to r020 --detach",
     "uncordon r001 --return --cap 400Gbps --detach",
 ]

@@ -82,19 +82,22 @@ Task<> DefinitionMoves::send_files(const proto::MoveOrder& order,
       host_.member, order.destination_rack(), order.destination(), order.destination_address(),
       [deadline] { return now() < deadline; });
   rack::Pacer::attach(host_.member, *connection);
-  offered_[connection.get()] = leaving.found;
+  offered_[connection.get()] = {.found = leaving.found};
   const auto error = co_await try_await(connection->call_with<proto::Done>(request, packed));
   offered_.erase(connection.get());
   connection->close("the move has ended");
   if (error) throw Error(*error);
 }
 
-// A shut-off domain has no job, so libvirt lets its owner edit or undefine it during its move.
+// Until now, a change by the domain's owner aborts the move. From now on, it waits for the verdict.
 Task<proto::Done> DefinitionMoves::check_offered(const net::Connection& connection) {
   const auto offered = offered_.find(&connection);
-  if (offered == offered_.end()) throw Error(Error::kDenied, "no definition is moving there");
-  const DomainMoves::Leaving leaving{.found = offered->second};  // the move may end meanwhile
-  co_await domains_.check_unchanged(leaving);
+  if (offered == offered_.end() || std::exchange(offered->second.is_checked, true))
+    throw Error(Error::kDenied, "no definition is moving there");
+  const DomainMoves::Leaving leaving{.found = offered->second.found};  // the move may end meanwhile
+  auto lock = co_await domains_.lock_unchanged(leaving);
+  if (!offered_.contains(&connection)) throw Error(Error::kConflict, "its move has ended");
+  domains_.keep_until_settled(leaving.found.definition.libvirt().uuid(), std::move(lock));
   co_return proto::Done();
 }
 

@@ -25,7 +25,11 @@ class DefinitionMoves {
   move::Host& host_;
   GuestReconciler& reconciler_;
   DomainMoves& domains_;
-  std::map<const net::Connection*, Inventory::Description> offered_;  // in open calls
+  struct Offer {
+    Inventory::Description found;
+    bool is_checked = false;
+  };
+  std::map<const net::Connection*, Offer> offered_;  // in open calls
 };
 
 }  // namespace gangway::agent

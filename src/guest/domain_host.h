@@ -157,6 +157,11 @@ class DomainHost {
 
   virtual std::optional<Description> describe_shut_off(const std::string& /*uuid*/) { return {}; }
   virtual proto::DomainFiles read_files(const std::string& /*uuid*/) { return {}; }
+  // Begins a job, for which libvirt makes every change but `virsh define` wait. It lasts until the
+  // result is dropped, or libvirtd ends. A call of the result ends it and undefines the domain in
+  // one step, so that those who wait fail. That needs prepare_to_undefine().
+  using DefinitionLock = std::function<void()>;
+  virtual DefinitionLock lock_definition(const std::string& /*uuid*/) { return {}; }
   virtual void define_shut_off(const proto::MoveFile&, const proto::DomainFiles&) {
     throw Error(Error::kInvalid, "this host takes no domain that is shut off");
   }

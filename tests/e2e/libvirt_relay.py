@@ -12,6 +12,12 @@ LOOK_UP, RESUME, LIST, FINISH, CONFIRM = 24, 28, 344, 306, 307  # some of its pr
 
 def relay_calls(lab, fleet, host, change):
     """Each call of that daemon passes through change(procedure, message), which may wait."""
+    start_relay(lab, fleet, host, change)
+    fleet.configure([host], "guests", libvirt_uri="qemu+unix:///system?socket=/run/relay")
+
+
+def start_relay(lab, fleet, host, change):
+    """Returns its URI for a client outside the lab."""
 
     def calls(client, real):
         with contextlib.suppress(OSError), real:
@@ -43,4 +49,4 @@ def relay_calls(lab, fleet, host, change):
     path = lab.layout.host(host).libvirt_run / "relay"
     listener = socket.create_server(str(path), family=socket.AF_UNIX)
     threading.Thread(target=accept, daemon=True).start()
-    fleet.configure([host], "guests", libvirt_uri="qemu+unix:///system?socket=/run/relay")
+    return f"qemu+unix:///system?socket={path}"

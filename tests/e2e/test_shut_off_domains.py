@@ -1,5 +1,6 @@
 """`gangway drain --move-definitions`: a shut-off domain ends on exactly one host, and whole."""
 
+import concurrent.futures
 import json
 import subprocess
 import threading
@@ -8,7 +9,7 @@ import libvirt
 import pytest
 from domains import NOVA, TPM, Fleet, disk, xml
 from harness import needs_root, wait_for
-from libvirt_relay import relay_calls
+from libvirt_relay import CONFIRM, relay_calls
 from test_domain_definitions import UEFI
 from test_domain_firmware import ENTRY, variables_on, with_a_variable
 from test_domain_unsettled import start_when_settled
@@ -17,8 +18,10 @@ from virt import Copy, move_files
 pytestmark = needs_root
 
 SOURCE, DESTINATION = "r01-h01", "r02-h02"
-DEFINE, SET_AUTOSTART, UNDEFINE = 11, 29, 231  # libvirt's procedures
+DEFINE, SET_AUTOSTART, UNDEFINE, BEGIN = 11, 29, 231, 302  # libvirt's procedures
 SHUT_OFF = Copy("shut off", True, True)
+# `virsh define` waits for no job, so nothing can keep it out.
+TOO_LATE = [pytest.mark.known_issue, pytest.mark.slow, pytest.mark.xfail(reason="no lock")]
 
 
 def define(fleet, name, more="", devices="", host=SOURCE):
@@ -111,6 +114,7 @@ def test_a_definition_that_would_not_be_whole_stays_with_the_reason(lab):
         (DESTINATION, DEFINE, "edit"),
         (DESTINATION, DEFINE, "undefine"),
         (SOURCE, UNDEFINE, "undefine"),
+        pytest.param(SOURCE, CONFIRM, "define", marks=TOO_LATE),
     ],
 )
 def test_a_command_at_the_source_in_mid_move_holds_or_is_reported(lab, host, procedure, command):
@@ -120,10 +124,15 @@ def test_a_command_at_the_source_in_mid_move_holds_or_is_reported(lab, host, pro
     given = threading.Event()
 
     def give_first(called, message):
+        if (called, procedure) == (CONFIRM, UNDEFINE):
+            return bytes(4)  # libvirtd closes the connection, which ends the job
         if called == procedure and not given.is_set():
             given.set()
             if command == "edit":
                 domain.setMetadata(libvirt.VIR_DOMAIN_METADATA_TITLE, "new", None, None)
+            elif command == "define":
+                edited = domain.XMLDesc().replace("</name>", "</name><title>new</title>")
+                domain.connect().defineXML(edited)
             else:
                 domain.undefine()
         return message
@@ -132,7 +141,7 @@ def test_a_command_at_the_source_in_mid_move_holds_or_is_reported(lab, host, pro
     drain(fleet)
     wait_for(lambda: not move_files(lab))
     assert given.is_set()
-    if command == "edit":
+    if command != "undefine":
         assert "<title>new</title>" in fleet.domain(DESTINATION, "off").XMLDesc()
     elif host == DESTINATION:
         assert fleet.copies("off") == {}
@@ -142,17 +151,38 @@ def test_a_command_at_the_source_in_mid_move_holds_or_is_reported(lab, host, pro
 
 
 @pytest.mark.long
+def test_a_command_at_the_source_fails_after_the_handover(lab):
+    fleet = Fleet(lab)
+    domain, given = define(fleet, "off"), []
+    edit = lambda: domain.setMetadata(libvirt.VIR_DOMAIN_METADATA_TITLE, "new", None, None)
+    threads = concurrent.futures.ThreadPoolExecutor(3)
+
+    def give_first(called, message):
+        if called in (CONFIRM, UNDEFINE) and not given:
+            given.extend(map(threads.submit, (edit, domain.create, domain.undefine)))
+            concurrent.futures.wait(given, 1)  # they would succeed now, if nothing held them
+        return message
+
+    relay_calls(lab, fleet, SOURCE, give_first)
+    (moved,) = drain(fleet)["definitions"]
+    assert [type(each.exception(120)) for each in given] == [libvirt.libvirtError] * 3
+    assert list(fleet.copies("off")) == [moved["destination"]]
+    assert not (lab.layout.host(SOURCE).libvirt / "etc/qemu/off.xml").exists()
+
+
+@pytest.mark.long
 @pytest.mark.parametrize(
     "host, procedure, fault, target",
     [
         (DESTINATION, SET_AUTOSTART, "power-loss", DESTINATION),
-        (SOURCE, UNDEFINE, "power-loss", DESTINATION),
+        (SOURCE, CONFIRM, "power-loss", DESTINATION),
         *(
             pytest.param(host, procedure, fault, target, marks=pytest.mark.slow)
             for host, procedure in [
                 (DESTINATION, DEFINE),
                 (DESTINATION, SET_AUTOSTART),
-                (SOURCE, UNDEFINE),
+                (SOURCE, BEGIN),
+                (SOURCE, CONFIRM),
             ]
             for fault, target in [
                 ("power-loss", SOURCE),
@@ -182,8 +212,9 @@ def test_a_crash_leaves_it_on_one_host(lab, host, procedure, fault, target):
     )
     first = lab.start_drain("r01", "--move-definitions")
     assert reached.wait(120)
-    with pytest.raises(libvirt.libvirtError, match="Gangway may have moved"):
-        fleet.domain(SOURCE, "uefi").create()
+    if procedure != CONFIRM:  # then it would wait for the job, as in the test above
+        with pytest.raises(libvirt.libvirtError, match="Gangway may have moved"):
+            fleet.domain(SOURCE, "uefi").create()
     fleet.cut_power(target, fault, confirm=False)
     released.set()
     lab.command("undo")
@@ -193,7 +224,7 @@ def test_a_crash_leaves_it_on_one_host(lab, host, procedure, fault, target):
     wait_for(lambda: not move_files(lab))
     (keeper,) = fleet.copies("uefi")
     # Its autostart starts it if the host that boots has won. A source may win until the handover.
-    running, is_committed = Copy("running", True, True), procedure == UNDEFINE
+    running, is_committed = Copy("running", True, True), procedure == CONFIRM
     expected = {
         ("power-loss", DESTINATION, True): [running],
         ("power-loss", SOURCE, False): [running, SHUT_OFF],

@@ -15,6 +15,7 @@ from domains import Fleet, disk, xml
 from gangway_lab import linux
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
+from libvirt_relay import start_relay
 from test_domain_memory import give_breakpoints
 from virt import Copy, has_no_job
 
@@ -22,6 +23,7 @@ pytestmark = [needs_root, pytest.mark.long]
 either_way = pytest.mark.parametrize("way", [[], ["--p2p"]], ids=["by virsh", "by libvirtd"])
 
 SOURCE, DESTINATION = "r01-h01", "r02-h01"
+PREPARE = 303  # libvirt's procedure
 RUNNING = Copy("running", True, False)
 
 
@@ -110,6 +112,24 @@ def test_a_migration_that_fails_undoes_a_suspend(hosts, way, fault):
     assert migration.wait(120) != 0
     wait_for(lambda: has_no_job(hosts.domain(SOURCE, "web")))
     assert hosts.copy(SOURCE, "web") == RUNNING
+
+
+@pytest.mark.slow
+def test_an_edit_is_lost_while_a_definition_moves(lab, hosts):
+    edited, statuses = lab.folder / "edited.xml", []
+    before = hosts.connection(SOURCE).defineXML(xml("web")).XMLDesc()
+    edited.write_text(before.replace("</name>", "</name><title>changed</title>"))
+
+    def edit_first(procedure, message):
+        if procedure == PREPARE:
+            statuses.append(virsh(hosts, "define", edited).wait(120))
+        return message
+
+    relay = start_relay(lab, hosts, DESTINATION, edit_first)
+    options = "--offline", "--persistent", "--undefinesource"
+    assert virsh(hosts, "migrate", *options, "web", relay).wait(120) == 0
+    assert statuses == [0] and list(hosts.copies("web")) == [DESTINATION]
+    assert "changed" not in hosts.domain(DESTINATION, "web").XMLDesc()
 
 
 @pytest.fixture

@@ -176,6 +176,17 @@ Task<proto::DomainFiles> DomainMoves::read_files(std::string uuid) {
   co_return co_await parts_.libvirt.run([&](DomainHost& host) { return host.read_files(uuid); });
 }
 
+Task<DomainHost::DefinitionLock> DomainMoves::lock_unchanged(const Leaving& leaving) {
+  const auto begin = [&](DomainHost& host) {
+    return host.lock_definition(leaving.found.definition.libvirt().uuid());
+  };
+  DomainHost::DefinitionLock lock;
+  const auto error = co_await try_await(parts_.libvirt.run(begin), lock);
+  co_await check_unchanged(leaving);  // a change explains that error, too
+  if (error) throw Error(*error);
+  co_return lock;
+}
+
 Task<> DomainMoves::fence_and_define(proto::MoveFile file, proto::DomainFiles files) {
   co_await fence(file);
   co_await parts_.libvirt.run([&](DomainHost& host) { host.define_shut_off(file, files); });
@@ -200,6 +211,7 @@ std::set<std::string> DomainMoves::stopped_guests() const {
 }
 
 Task<bool> DomainMoves::settle_files(std::string guest) {
+  std::erase_if(parts_.locks, [&](auto& each) { return parts_.files.find(each.first) == nullptr; });
   bool is_settled = true;
   for (const auto& [uuid, file] : std::map(parts_.files.all())) {
     if (file.guest().name() != guest) continue;

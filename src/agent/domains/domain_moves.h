@@ -48,6 +48,11 @@ class DomainMoves {
   // For a domain that is shut off: see agent/definition_moves.h.
   Task<proto::GuestDefinition> describe_shut_off(std::string uuid);
   Task<proto::DomainFiles> read_files(std::string uuid);
+  // As check_unchanged(), but it stays unchanged for as long as the lock lasts.
+  Task<guest::DomainHost::DefinitionLock> lock_unchanged(const Leaving& leaving);
+  void keep_until_settled(const std::string& uuid, guest::DomainHost::DefinitionLock lock) {
+    parts_.locks[uuid] = std::move(lock);
+  }
   Task<> fence_and_define(proto::MoveFile file, proto::DomainFiles files);
 
   // Ends this host's part in that guest's moves of which it has a file, as far as the ledger

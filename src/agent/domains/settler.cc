@@ -33,6 +33,10 @@ Task<> Settler::gather_facts() {
   facts_ = {.is_source = file_.source() == self.host,
             .has_rebooted = file_.boot_id() != self.boot_id,
             .verdict = ledger::verdict_of(record_, self.host, move_)};
+  if (facts_.verdict != Verdict::kOpen && facts_.verdict != Verdict::kHandedOver &&
+      facts_.verdict != Verdict::kLost) {
+    parts_.locks.erase(domain_.uuid());
+  }
   // These need nothing of libvirtd, which may be down.
   if (facts_.verdict == Verdict::kUnknown || facts_.verdict == Verdict::kOpen) co_return;
 
@@ -228,7 +232,18 @@ Task<> Settler::end_spare_copy() {
   if (!after.is_defined) tell_undefined(kept, was_edited);
 }
 
+Task<> Settler::undefine_locked(DomainHost::DefinitionLock lock) {
+  const std::string kept = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); });
+  if (kept.empty()) co_return;
+  const bool was_edited = co_await is_edited();
+  co_await parts_.libvirt.run([&](DomainHost&) { lock(); });
+  tell_undefined(kept, was_edited);
+}
+
 Task<> Settler::undefine() {
+  if (auto lock = parts_.locks.extract(domain_.uuid()))
+    co_await undefine_locked(std::move(lock.mapped()));
   const bool was_edited = co_await is_edited();
   const auto remove = [&](DomainHost& host) { return host.undefine(domain_.uuid()); };
   tell_undefined(co_await parts_.libvirt.run(remove), was_edited);

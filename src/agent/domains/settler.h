@@ -21,6 +21,8 @@ struct DomainParts {
   NovaHost* nova = nullptr;  // if its configuration has a [nova]
   std::set<MoveId>
       disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
+  // By UUID, for shut-off domains that leave. Each ends with its move's verdict, or with its file.
+  std::map<std::string, guest::DomainHost::DefinitionLock> locks;
 };
 
 // Carries out next_step() for one move file, until the file is gone or must wait. It is the only
@@ -45,6 +47,7 @@ class Settler {
   Task<> end_process();
   Task<> end_spare_copy();
   Task<> undefine();
+  Task<> undefine_locked(guest::DomainHost::DefinitionLock lock);
   Task<> define_again();
   Task<> drop_autostart(std::string reason);
   Task<> check_size_of_next_boot();

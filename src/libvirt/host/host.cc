@@ -23,6 +23,7 @@
 #include "libvirt/migration/instances.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/phases.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/tpm.h"
 #include "libvirt/storage/variables_file.h"
@@ -284,6 +285,11 @@ class Host final : public guest::DomainHost {
   proto::DomainFiles read_files(const std::string& uuid) override {
     return connection_.call("reading a domain's files", uuid,
                             [=](virConnectPtr to) { return read_domain_files(to, uuid); });
+  }
+
+  DefinitionLock lock_definition(const std::string& uuid) override {
+    auto job = std::make_shared<SourceJob>(settings_.libvirt_uri, uuid, SourceJob::For::kKeeping);
+    return [job] { job->undefine_shut_off(); };
   }
 
   void define_shut_off(const proto::MoveFile& move, const proto::DomainFiles& files) override {

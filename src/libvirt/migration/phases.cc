@@ -241,6 +241,9 @@ void SourceJob::cancel() { confirm("cancelling its migration", true); }
 void SourceJob::stop_domain(bool undefine) {
   confirm("stopping its copy here", false, undefine ? VIR_MIGRATE_UNDEFINE_SOURCE : 0);
 }
+void SourceJob::undefine_shut_off() {
+  confirm("undefining it", false, VIR_MIGRATE_OFFLINE | VIR_MIGRATE_UNDEFINE_SOURCE);
+}
 
 void SourceJob::confirm(std::string_view doing, bool cancelled, unsigned more_flags) {
   call(doing, [cancelled, more_flags](virDomainPtr domain) {

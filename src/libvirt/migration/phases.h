@@ -14,7 +14,7 @@
 
 namespace gangway::libvirt {
 
-// One migration job of a running domain. While it lasts, libvirt lets nobody change or resume the
+// One migration job of a domain. While it lasts, libvirt lets nobody change or resume the
 // domain. It has a connection of its own, and libvirt drops the job if that closes.
 class SourceJob {
  public:
@@ -55,6 +55,7 @@ class SourceJob {
   // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.
   void cancel();
   void stop_domain(bool undefine);
+  void undefine_shut_off();  // ends the kKeeping job of a domain that is shut off
 
  private:
   struct Begun {

@@ -31,6 +31,20 @@ These moves are indexed apart from the drain's others, so the counts of guests, 
 The first version chose its domains from the inventory, which may be seconds old. A drain that began just after a daemon's restart ended without its one domain.
 The drain now looks again at the lists that it fetches before it ends.
 
+## Commands at the source in mid-move
+
+A change before the handover aborts the attempt. One after it succeeded, and was lost: 18 of 54 random commands in one check. We had believed that a shut-off domain can have no job.
+A test that was to show the same loss under `virsh migrate --offline` proved us wrong: its `virsh desc` waited for the migration.
+
+| option | verdict |
+|---|---|
+| Send the late change after the domain | It may have been started or changed there by then |
+| Hold a job, end it, and undefine | The commands that waited would get in between |
+| **Hold a job, and let Confirm undefine** | Built. Those that waited find no domain, and fail |
+
+The job begins with the source's last look before the handover, and ends with the verdict. `virsh define`, and so `virsh edit`, waits for no job, and is still lost under both tools.
+The job also ends with either daemon, and an event then reports what it can see.
+
 ## Why it is off by default
 
 Hosts usually come back within the hour, and nothing returns a definition. For the same reason a roll does not offer it.

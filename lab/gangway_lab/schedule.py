@@ -13,7 +13,6 @@ from .scenario import CONTROL_HOSTS, CONTROL_ROLES, MOMENTS_IN_A_MOVE
 from .targets import Targets
 
 _POLL = 0.02
-_ROLES_OF_OPEN_MOVES = ("source", "destination", "dedup-server", "rack-lead", "destination-lead")
 
 
 def strike_now(cluster, injector, fault, random, known=None, **details):
@@ -36,7 +35,6 @@ class _Progress:
         self._sizes = dict.fromkeys((guest.name for guest in scenario.leaving()), 0)
         self._read_at = 0
         self.receivers = set()
-        self.paused = set()  # of those that remain
 
     def remaining(self):
         with self._lock:
@@ -46,19 +44,57 @@ class _Progress:
                     self._read(name)
             return list(self._sizes)
 
+    def has_left(self, name: str) -> bool:
+        """Unlike remaining(), this is never out of date."""
+        with self._lock:
+            if name in self._sizes:
+                self._read(name)
+            return name not in self._sizes
+
     def _read(self, name):
         log = self._layout.guest_log(name)
         size = log.stat().st_size
         if size != self._sizes[name]:
             self._sizes[name] = size
-            last = read_lines(log)[-1]
-            host = last["host"]
-            self.paused.discard(name)
+            host = read_lines(log)[-1]["host"]
             if self._scenario.rack_of(host) not in self._scenario.drained:
                 del self._sizes[name]
                 self.receivers.add(host)
-            elif last["event"] == "pause":
-                self.paused.add(name)
+
+
+class _OpenMove:
+    """Keeps a drain from ending before a fault has struck, however late the fault's thread runs.
+
+    One guest at a time has a breakpoint between its resume and its commit, where waiting lengthens
+    no pause. It is let go only when another guest is certain to reach its own.
+    """
+
+    def __init__(self, breakpoints: Breakpoints, progress: _Progress, owner: int) -> None:
+        self._breakpoints = breakpoints
+        self._progress = progress
+        self._owner = owner
+        self._guest: str | None = None
+
+    def keep_among(self, remaining: list[str]) -> None:
+        """With no guest remaining, it lets the drain end."""
+        if not remaining:
+            self.release()
+        if self._guest and not self._progress.has_left(self._guest):
+            return
+        for guest in reversed(remaining):
+            if guest == self._guest:
+                continue
+            self._breakpoints.set(guest, "resumed", self._owner)
+            if not self._progress.has_left(guest):  # it logs before it looks for a breakpoint
+                self.release()
+                self._guest = guest
+                return
+            self._breakpoints.release(guest, "resumed", self._owner)
+
+    def release(self) -> None:
+        if self._guest:
+            self._breakpoints.release(self._guest, "resumed", self._owner)
+        self._guest = None
 
 
 class Schedule:
@@ -79,11 +115,15 @@ class Schedule:
         self._running = []
         self._draws = [random.Random(f"{scenario.seed} {n}") for n in range(len(scenario.faults))]
         self._held = {}  # by fault's index: the guests in whose moves it may strike
+        self._open_moves = {}  # by the index of a fault at a share or a time
         cluster.take_snapshots(self._may_go_stale())
         for index, fault in enumerate(scenario.faults):
             if fault.moment in MOMENTS_IN_A_MOVE:
                 self._held[index] = []
                 self._hold(index, self._draws[index].sample(self._leaving, bool(self._leaving)))
+            elif fault.moment not in ("start", "end"):
+                self._open_moves[index] = _OpenMove(self._breakpoints, self._progress, index)
+                self._open_moves[index].keep_among(self._leaving)
         self._early = {
             index: self._try(index, fault, self._strike)
             for index, fault in enumerate(scenario.faults)
@@ -157,53 +197,27 @@ class Schedule:
             last = stop()
 
     def _strike_when_due(self, index, fault):
-        if fault.share is not None and fault.target in _ROLES_OF_OPEN_MOVES:
-            return self._strike_an_open_move(index, fault)
+        open_move = self._open_moves[index]
+
+        def is_due(remaining):
+            if fault.share is None:
+                return time.monotonic() >= self._began + fault.seconds
+            return len(self._leaving) - len(remaining) >= fault.share * len(self._leaving) - 1e-9
 
         def attempt():
-            if fault.share is None:
-                due = time.monotonic() >= self._began + fault.seconds
-            else:
-                due = self._is_reached(fault.share, len(self._progress.remaining()))
-            if not due:
-                raise NotYet("the command returned first")
-            return self._strike(index, fault)
-
-        return self._keep_trying(attempt, lambda: self._returned.wait(_POLL))
-
-    def _is_reached(self, share, remaining):
-        return len(self._leaving) - remaining >= share * len(self._leaving) - 1e-9
-
-    def _strike_an_open_move(self, index, fault):
-        """One move is kept open, from when enough guests have paused until the target is found. On
-        a busy machine, all the others can pause before those have resumed."""
-        held = []
-
-        def release():
-            while held:
-                self._breakpoints.release(held.pop(), "stopping", index)
-
-        def find():
             remaining = self._progress.remaining()
-            running = [guest for guest in remaining if guest not in self._progress.paused]
-            if not self._is_reached(fault.share, len(running)):
-                release()
-            elif running and not held:
-                held.append(running[0])
-                self._breakpoints.set(running[0], "stopping", index)
-            if not self._is_reached(fault.share, len(remaining)):
-                raise NotYet("the command returned first")
             try:
-                return Targets(self._cluster, self._injector, self._draws[index]).find(fault.target)
-            finally:
-                release()
+                if not is_due(remaining):
+                    raise NotYet("the command returned first")
+                return self._strike(index, fault)
+            except NotYet:
+                open_move.keep_among(remaining)
+                raise
 
         try:
-            hosts = self._keep_trying(find, lambda: self._returned.wait(_POLL))
+            return self._keep_trying(attempt, lambda: self._returned.wait(_POLL))
         finally:
-            release()
-        strike = self._injector.strike(fault.do, fault.target, hosts, fault.limit, index=index)
-        return _announce(fault, strike)
+            open_move.release()
 
     def _strike_at_the_end(self, index, fault):
         deadline = time.monotonic() + 30  # for a role that an earlier fault has left vacant

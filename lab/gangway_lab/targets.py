@@ -51,7 +51,7 @@ class Targets:
                 racks = self._cluster.scenario.racks
                 return [host for rack in self._filling() for host in racks[rack].hosts]
             case "rack-lead" | "destination-lead":
-                sources = [vm["rack"] for vm in self._moving if role == "rack-lead"]
+                sources = [self._rack_of(vm["host"]) for vm in self._moving if role == "rack-lead"]
                 busy = {*self._filling(), *sources}
                 return [
                     rack.get("leader") for rack in self._status["racks"] if rack["name"] in busy
@@ -86,7 +86,13 @@ class Targets:
 
     @functools.cached_property
     def _moving(self):
-        return [vm for vm in self._cluster.client.vms() if vm.get("destination")]
+        """The ends of the moves before their handover, or else of those that await their commit."""
+        vms = self._cluster.client.vms()
+        return [vm for vm in vms if vm.get("destination")] or [
+            {"host": vm["uncommitted_source"], "destination": vm["host"]}
+            for vm in vms
+            if vm.get("uncommitted_source")
+        ]
 
     @functools.cached_property
     def _status(self):

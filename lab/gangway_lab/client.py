@@ -34,8 +34,8 @@ class Client:
     def status(self):
         return json.loads(self.run("status", "--json"))
 
-    def vms(self):
-        return json.loads(self.run("vm", "list", "--json"))
+    def vms(self, timeout=10):
+        return json.loads(self.run("vm", "list", "--json", timeout=timeout))
 
     def create_guests(self, scenario, definitions):
         if scenario.created():
@@ -48,7 +48,8 @@ class Client:
         """Until Gangway lists those domains."""
         deadline = time.monotonic() + timeout
         while names and (
-            names := set(names) - {vm["name"] for vm in self.vms() if vm["state"] == "running"}
+            names := set(names)
+            - {vm["name"] for vm in self.vms(timeout) if vm["state"] == "running"}
         ):
             if time.monotonic() > deadline:
                 raise LabError(f"Gangway does not list {', '.join(sorted(names))}")

@@ -113,20 +113,40 @@ class DiskGauge : public Gauge {
   double probe_size() const override { return 16 * kMiB; }
   // Each load writes the same blocks of a nameless file again and again, so it takes little room.
   Task<Step> prepare_load(Host) override {
-    const auto file = std::make_shared<File>(co_await vault::disk_threads().run(
-        [&] { return File::open(vault_.directory(), O_TMPFILE | O_WRONLY); }));
-    fcntl(file->descriptor(), F_SETFL, O_DIRECT);  // as for a log
-    co_return [this, file] { return write(*file); };
+    co_return [this, file = std::make_shared<std::optional<File>>()] { return write(*file); };
   }
 
  private:
-  Task<> write(const File& file) {
+  static constexpr Duration kLongestFirstStep = 300ms;  // as long as a probe
+
+  Task<> write(std::optional<File>& file) {
     const Buffer bytes = noise();
-    co_await vault::disk_threads().run([&] {
-      file.write_at(0, bytes.span());
-      file.sync();
+    const size_t done = co_await vault::disk_threads().run([&] {
+      size_t written = bytes.size();
+      if (file) {
+        file->write_at(0, bytes.span());
+      } else {
+        file = File::open(vault_.directory(), O_TMPFILE | O_WRONLY);
+        fcntl(file->descriptor(), F_SETFL, O_DIRECT);  // as for a log
+        written = write_in_growing_pieces(*file, bytes);
+      }
+      file->sync();
+      return written;
     });
-    probed_bytes_ += bytes.size();
+    probed_bytes_ += done;
+  }
+
+  // Stops early on a very slow disk. The logs' writes would queue behind the rest for so long that
+  // the disk would seem to hang.
+  static size_t write_in_growing_pieces(const File& file, const Buffer& bytes) {
+    size_t written = 0;
+    for (const Time end = now() + kLongestFirstStep; written < bytes.size() && now() < end;) {
+      const size_t size =
+          std::clamp<size_t>(3 * written, vault::kBlockSize, bytes.size() - written);
+      file.write_at(written, bytes.span().subspan(written, size));
+      written += size;
+    }
+    return written;
   }
 
   const rack::Member& member_;

@@ -32,6 +32,7 @@ Task<> Disk::run(Access access, std::function<void()> work, Priority priority) {
   const auto entry = under_way_[access].insert(began);
   if (!std::exchange(watching_, true)) spawn("watching the disk", [self] { return self->watch(); });
   const auto error = co_await try_await(disk_threads().run(std::move(work), priority));
+  if (entry == under_way_[access].begin()) oldest_ended_[access] = now();
   under_way_[access].erase(entry);
   if (error) {
     note_error(*error);
@@ -56,7 +57,9 @@ Task<> Disk::watch() {
     if (now() > before + 4 * kLookEvery) awake_since = now();
     for (const Access access : {kRead, kWrite}) {
       const std::multiset<Time>& calls = under_way_[access];
-      hung_[access] = !calls.empty() && now() > std::max(*calls.begin(), awake_since) + patience();
+      // A call may have had to queue behind those that began before it.
+      const Time since = std::max(awake_since, oldest_ended_[access]);
+      hung_[access] = !calls.empty() && now() > std::max(*calls.begin(), since) + patience();
     }
   }
   hung_ = {};

@@ -61,6 +61,7 @@ class Disk : public std::enable_shared_from_this<Disk> {
   Task<> watch();
 
   std::array<std::multiset<Time>, 2> under_way_;  // by Access: when each call began
+  std::array<Time, 2> oldest_ended_{};            // by Access: when the oldest of those last ended
   std::array<bool, 2> hung_{};                    // by Access
   bool watching_ = false;
   Duration slowest_{};  // of the calls that have succeeded lately

@@ -17,6 +17,8 @@ constexpr Duration kMaxWriteDelay = 50ms;
 constexpr size_t kMaxWriteBytes = 8 * kMiB;
 constexpr size_t kMaxWriteBytesInRecovery = kMiB;  // of other logs
 constexpr size_t kMaxFramesInWrite = 256;
+// A slow disk gets shorter writes, since one that took 10 s would count as a hang.
+constexpr Duration kLongestWrite = 2500ms;
 // A frame's size tells where the next begins, so one search has one read in flight. The file is
 // therefore cut into segments, and several are searched at once (journal/vault-care.md).
 constexpr uint64_t kListingSegment = 64 * kMiB;
@@ -165,7 +167,8 @@ Task<std::optional<Error>> Log::write_some() {
   if (queue_.empty() || removed_) co_return std::nullopt;
   std::vector<LogFile::Piece> pieces;
   size_t bytes = 0;
-  const size_t most = must_give_way() ? kMaxWriteBytesInRecovery : kMaxWriteBytes;
+  const size_t most =
+      std::min(write_limit_, must_give_way() ? kMaxWriteBytesInRecovery : kMaxWriteBytes);
   for (const Write& next : queue_) {
     if (bytes >= most || pieces.size() == kMaxFramesInWrite) break;
     // Of two for one place, the later must be written last.
@@ -176,7 +179,9 @@ Task<std::optional<Error>> Log::write_some() {
   Task<> writing = has_recovery_queued() && !failure_
                        ? disk_->write_for_recovery(write(pieces), bytes)
                        : write(pieces);
+  const Time began = now();
   if (auto failure = co_await try_await(std::move(writing))) co_return failure;
+  write_limit_ = 1 + bytes * kLongestWrite / std::max<Duration>(now() - began, 1us);
   queue_.erase(queue_.begin(), queue_.begin() + pieces.size());
   queued_bytes_ -= bytes;
   written_at_ = now();

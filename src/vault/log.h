@@ -129,6 +129,7 @@ class Log : public std::enable_shared_from_this<Log> {
   uint64_t frames_of_recovery_ = 0;
   int pauses_waiting_ = 0;
   Time written_at_;
+  size_t write_limit_ = SIZE_MAX;  // in bytes, from how long the last write took
   CondVar write_due_;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;

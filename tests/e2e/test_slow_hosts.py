@@ -2,6 +2,7 @@
 
 import json
 import statistics
+import time
 
 import pytest
 from harness import needs_root, scenario, vms, wait_for
@@ -70,3 +71,19 @@ def test_open_moves_leave_a_host_that_becomes_slow(lab):
     assert drain.wait(300) == 0
     assert (moves()["committed"], moves()["aborted"]) == (6, 0)
     assert lab.audit()["pages"]["resent"] == 0
+
+
+@pytest.mark.long
+@pytest.mark.slow
+def test_disks_that_are_very_slow_are_not_taken_for_hung(lab):
+    """All of the rack's disks are slow, so no move can leave them."""
+    lab.up(scenario(vms(count=6, memory="16MiB"), hosts=(3, 3), cap="200Mbps"))
+    drain = lab.start_drain("r01", "--cap", "4Mbps")
+    wait_for(lambda: sum(bool(vm["destination"]) for vm in lab.vms().values()) >= 4)
+    lab.command("strike", "slow-disk", "r02", "--rate", "20kB/s")
+    time.sleep(40)  # the length of the fault
+    lab.command("undo", "slow-disk")
+    assert not any("it hangs" in log.read_text() for log in lab.layout.hosts.glob("*/gangwayd.log"))
+    lab.gangway("drains", "set-cap", "200Mbps")
+    assert drain.wait(300) == 0
+    assert lab.audit()["moves"]["committed"] == 6

@@ -3,7 +3,7 @@
 import json
 
 from domains import Fleet
-from harness import needs_root
+from harness import needs_root, wait_for
 from test_domain_arrivals import SOURCE, drain_held, start
 
 pytestmark = needs_root
@@ -23,6 +23,7 @@ def test_a_domain_that_had_not_begun_to_move_goes_down_with_its_host(lab):
     start(lab, fleet, "web")
     with drain_held(lab, "web", "paused") as (drain, _, _):
         lab.gangway("drains", "pause")
+        wait_for(lambda: not lab.vms()["web"]["destination"])  # or the handover may come first
     fleet.start("r01-h02", "db")
     fleet.wait_until_listed({"web": SOURCE, "db": "r01-h02"})
     fleet.cut_power("r01-h02")

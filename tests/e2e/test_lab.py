@@ -11,6 +11,8 @@ from pathlib import Path
 
 import pytest
 from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from gangway_lab.layout import Layout
 from harness import BIN, execute, needs_root, scenario, vms, wait_for
 
 
@@ -113,25 +115,34 @@ def test_on_separate_machines_with_a_power_loss(lab):
         return on(index, "host", "--index", str(index), "--data", lab.folder / f"data{index}")
 
     def receiver():
-        logs = lab.folder.glob("logs*/boot-001/guests/*.jsonl")
+        logs = lab.folder.glob("logs*/boot-001/guests/web-000[1-7].jsonl")
         return next(
             (log for log in logs if '"loaded":true' in log.read_text().replace(" ", "")), None
         )
 
     machines = [boot(index) for index in range(count)]
+    layouts = [Layout(lab.folder / f"logs{index}/boot-001") for index in range(3, count)]
+    holds = [Breakpoints(layout) for layout in layouts]
     try:
-        driver = on(0, "drive")
+        wait_for(lambda: all(layout.guests.exists() for layout in layouts))
+        for hold in holds:  # so the drain outlasts the loss of power
+            hold.set("web-0008", "resumed", None)
+        machines.append(driver := on(0, "drive"))
         victim = int(wait_for(receiver).parents[2].name.removeprefix("logs"))
         machines[victim].terminate()
         machines[victim].wait()
         machines[victim] = boot(victim)
+        logs = lambda: lab.folder.glob(f"logs{victim}/boot-002/hosts/*/gangwayd.log")
+        wait_for(lambda: any("ready, with" in log.read_text() for log in logs()))
+        for hold in holds:
+            hold.release("web-0008", "resumed", None)
         assert driver.wait(300) == 0
         packs = [lab.folder / f"{index}.pack" for index in range(count)]
         assert not any(
             on(n, "pack", "--out", pack, "--one-in", "2").wait() for n, pack in enumerate(packs)
         )
     finally:
-        for process in (*machines, driver, network):
+        for process in (*machines, network):
             process.terminate()
             process.wait()
     execute("gangway-lab", "collate", "--dir", plan, *packs, "--report", lab.folder / "report.json")

@@ -67,7 +67,11 @@ Three more were defects of the system: [a descriptor](bugs/own-descriptor-taken-
 ## A fault "at 25%" that missed
 
 At a load average of 110 to 280, cases of `test_one_fault` failed, since "there is no source". The last nine moves ended within 1.5 s, before the lab had learnt who was moving.
-While it asks that, the lab now keeps one guest from being stopped, so that one move is still open.
+The first cure kept one guest from being stopped while the lab asked that. It did nothing: emulated guests ignore that breakpoint, and a late lab set it late. `pause rack-lead at 25%` missed again.
+
+One guest now has a breakpoint between its resume and its commit, from before the command on. It is let go only when another guest is certain to reach its own, or when the fault has struck.
+To test this, the lab's thread was made to sleep until 5 s after the last guest had left. Two cases of three still missed, because `vm list` gives a guest that awaits its commit no destination.
+The lab now also takes its targets from such moves, and three cases of three struck.
 
 ## The scripts of `tests/defects`
 
@@ -188,3 +192,27 @@ Two full runs beside other work, at loads of 300 to 600, had 24 and at least 10 
 
 At a load of 120, 3 of the 236 cases of `all-faults` failed. A QEMU loaded its state after SIGSTOP had been sent, probably because the signal had not yet stopped all of its threads; the tests now wait for that.
 libvirtd 9.0 crashed as described above, and the test now restarts it. The third was a defect: the start hook let a placeholder through, whose QEMU then failed with an error that named no cause.
+
+## A slow disk that was taken for hung
+
+`test_open_moves_leave_a_host_that_becomes_slow` failed on an overloaded machine. Its disk, at 20 kB/s, was declared hung after 10 s, and found slow only after 18 s, so three moves aborted.
+The test had only ever passed because the moves left first. That was a defect of the system, since a slow host has not failed. The three cures were tested only together.
+
+| what counted as one call that hangs | cure |
+|---|---|
+| The health probe put four writes of 1 MiB ahead of the logs' own, which is 200 s at that rate | Its first write goes in pieces that grow from 4 KiB, and stops after 300 ms |
+| A log wrote all that had queued in one call, up to 8 MiB | It writes what the last write's speed allows in 2.5 s, and at least one frame |
+| A call waited behind those of other logs | Its time counts from when it is the oldest |
+
+`test_disks_that_are_very_slow_are_not_taken_for_hung` holds a whole rack at that rate for 40 s. Before the cure, its first aborts came within 15 s.
+Why the verdict was late is not known. Most likely the hosts were short of cores, and such a host does not judge a disk.
+
+## With a late test and late daemons
+
+The newer end-to-end tests were run with stalls of 3 s in the test's process, while the main threads of their daemons, libvirtd and etcd were stopped in turn for up to 250 ms. None failed for that. These were found by reading:
+
+| test | cause | cure |
+|---|---|---|
+| `test_on_separate_machines_with_a_power_loss` | It cut the power once a guest had arrived. The drain could end first, and then nothing waited for a restore | One guest is held until the machine is back |
+| a domain that had not begun to move goes down | It let a held guest go on as soon as `drains pause` returned, which may be before that move is aborted | It waits for the abort |
+| any lab with domains | One `vm list` of over 10 s ended its start | That call has the whole time of the start |

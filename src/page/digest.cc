@@ -41,8 +41,10 @@ using SumKey = std::array<Words, kPageSize / sizeof(Words) + kSums - 1>;
 // Shortens a page by NH, as UMAC and Adiantum do: it adds the key to the page, word by word, and
 // sums the products of the pairs of words. Two different pages have one sum with a chance of 2^-32.
 // Each further sum shifts the key, and all four agree with a chance of 2^-128.
-[[gnu::target_clones("avx512f", "avx2", "default")]] Sums shorten(const uint8_t* page,
-                                                                  const SumKey& key) {
+#if !__has_feature(thread_sanitizer)  // it crashes in the resolver, which runs before its set-up
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
+Sums shorten(const uint8_t* page, const SumKey& key) {
   std::array<Products, kSums> lanes{};
   for (size_t at = 0; at < kPageSize / sizeof(Words); ++at) {
     Words words;

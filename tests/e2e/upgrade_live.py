@@ -150,6 +150,8 @@ def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
             fleet.wait_for_libvirtd(host)
             wait_for(lambda: "upgrade the older" in fleet.log(host))
             assert is_guarded(fleet, host, name)
+            listed = json.loads(lab.gangway("host", "list", "--json").stdout)
+            assert [each["version_mismatch"] for each in listed if each["name"] == host] == [True]
             upgrade(lab, host)
 
     version = execute(old.args[0].with_name("gangwayd"), "--version").stdout

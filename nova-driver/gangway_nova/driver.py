@@ -204,6 +204,10 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         if not (completed and self._departures_of(event.uuid)):
             super().emit_event(event)
 
+    def manages_network_binding_host_id(self) -> bool:
+        """Or a periodic task binds here the ports of a guest that has left, if its task was reset."""
+        return bool(self._departures)
+
     # ---- Orders that cross a move
 
     def _end_moves(self, context: contexts.RequestContext, instance: objects.Instance) -> Any:

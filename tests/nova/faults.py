@@ -36,9 +36,10 @@ def site(tmp_path_factory):
     scenario["libvirt"]["system_disk"] = True  # so that a loss of power drops an unsynced note
     hosts = tmp_path_factory.mktemp("nova") / "hosts.toml"
     hosts.write_text(tables.dumps(scenario))
-    # Nova notices a dead host, a stopped guest and a deleted one sooner than by default.
+    # Nova notices a dead host, a stopped or deleted guest and a stray port sooner than by default.
     timers = {"rpc_response_timeout": 40, "sync_power_state_interval": 10}
     timers["running_deleted_instance_poll_interval"] = 10
+    timers["heal_instance_info_cache_interval"] = 2
     events = {"handle_virt_lifecycle_events": True}  # as by default
     with cloud.temporary({}, hosts, DEFAULT=timers, workarounds=events) as made:
         yield made
@@ -117,6 +118,24 @@ def test_a_source_returns_after_what_stayed_was_evacuated(site, server):
         server.check(server.rack())
         assert server.host() != source
         drain.uncordon()
+
+
+def test_a_source_does_not_take_back_the_port_of_a_guest_that_has_left(site, server):
+    rack, log = server.rack(), site.logs / f"nova-compute.{server.host()}.log"
+    looks = lambda: (site.logs / "neutron-server.log").read_text().count(f"device_id={server.id}")
+    # Neutron retries such a request until the source's old binding has gone, so it may act late.
+    tries = lambda: log.read_text().count("Updating ports in neutron")
+    earlier = tries()
+    with held(site, server, "completing") as is_caught:
+        drain = Drain(site, rack)
+        drain.wait_for("the move", is_caught)
+        server.act("os-resetState", {"state": "active"})
+        before = looks()
+        site.wait_for("Nova's periodic task", lambda: looks() > before + 8 or tries() > earlier)
+        assert server.rack() == rack and tries() == earlier
+    assert drain.status() == 0
+    server.check(OTHER[rack])
+    drain.uncordon()
 
 
 @pytest.mark.parametrize("fault, end, phase, wish", CASES)

@@ -187,6 +187,18 @@ std::string state_of(const api::Drain& drain) {
                                    : DrainRecord::State_Name(drain.state()));
 }
 
+std::string describe_resends(const api::Drain& drain) {
+  std::string text;
+  for (const auto& [cause, pages] : drain.resent_by_cause()) {
+    text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
+  }
+  if (!drain.uncounted_racks().empty()) {
+    text += fmt::format("  the count of resends may be too low for {}\n",
+                        fmt::join(drain.uncounted_racks(), ", "));
+  }
+  return text;
+}
+
 std::string headline(const api::Drain& drain) {
   if (is_staging(drain)) {
     return fmt::format("Staging {}: {}, cap {}\n", drain.id(), places(drain),
@@ -306,13 +318,7 @@ std::string describe_outcome(const api::Drain& drain) {
   text += fmt::format("{}, {} resent, {} restored, {} rebooted.\n",
                       counted(moves.aborted(), "abort"), counted(drain.resent(), "page"),
                       counted(moves.restored(), "guest"), moves.rebooted());
-  for (const auto& [cause, pages] : drain.resent_by_cause()) {
-    text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
-  }
-  if (!drain.uncounted_racks().empty()) {
-    text += fmt::format("  the count of resends may be too low for {}\n",
-                        fmt::join(drain.uncounted_racks(), ", "));
-  }
+  text += describe_resends(drain);
   const auto also = [&](uint64_t pages, std::string_view how) {
     if (pages > 0) text += fmt::format("  {} {}\n", counted(pages, "page"), how);
   };

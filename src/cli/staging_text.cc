@@ -5,12 +5,23 @@
 #include "cli/text.h"
 
 namespace gangway::cli {
+namespace {
+
+std::string describe_lost(const api::Staged& staged) {
+  const uint64_t lost = staged.pages().lost_in_flight();
+  if (lost == 0) return "";
+  return fmt::format("  {} lost in flight, in passes that broke\n", counted(lost, "page"));
+}
+
+}  // namespace
 
 std::string describe_staging(const api::Drain& staging) {
   const api::Staged& staged = staging.staged();
   if (staging.state() == proto::DrainRecord::FINISHED) {
-    return fmt::format("Staging {} {}, and its pages are erased. It moved no guest.\n",
-                       staging.id(), staged.expired() ? "has expired" : "was cancelled");
+    return fmt::format(
+        "Staging {} {}, and its pages are erased. It moved no guest, and resent {}.\n{}{}",
+        staging.id(), staged.expired() ? "has expired" : "was cancelled",
+        counted(staging.resent(), "page"), describe_resends(staging), describe_lost(staged));
   }
   std::string text = fmt::format(
       "\nStaged {} of {} in {}: {} of memory, for which {} crossed the core.\n",
@@ -32,12 +43,9 @@ std::string describe_staging(const api::Drain& staging) {
 }
 
 std::string describe_adopted(const api::Staged& staged) {
-  std::string text =
-      fmt::format("Staged before that: {} more crossed the core, in {}.\n",
-                  format_bytes(staged.pages().wire_bytes()), seconds(staged.seconds()));
-  if (const uint64_t lost = staged.pages().lost_in_flight(); lost > 0)
-    text += fmt::format("  {} lost in flight, in passes that broke\n", counted(lost, "page"));
-  return text;
+  return fmt::format("Staged before that: {} more crossed the core, in {}.\n{}",
+                     format_bytes(staged.pages().wire_bytes()), seconds(staged.seconds()),
+                     describe_lost(staged));
 }
 
 }  // namespace gangway::cli

@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "control/requests/staging_api.h"
+#include "ledger/rules/staging.h"
+#include "sim/audit.h"
 #include "sim/cluster.h"
+#include "sim/fakes/store.h"
 
 namespace gangway::sim {
 
@@ -35,6 +38,25 @@ void stage_if_asked(const std::string& rack, uint64_t cap) {
     }
   }
   *is_wanted = false;
+}
+
+std::vector<api::Drain> cancel_stagings() {
+  std::vector<api::Drain> ended;
+  for (const auto& [id, record] : the_store().all<proto::DrainRecord>("drains")) {
+    if (!ledger::is_staging(record) || record.state() == proto::DrainRecord::FINISHED) continue;
+    api::UpdateDrain request;
+    request.set_id(id);
+    request.set_action(api::UpdateDrain::CANCEL);
+    const auto staging = std::make_shared<api::Drain>();
+    const auto done = give_order([=](control::Coordinator& coordinator) -> Task<> {
+      while (staging->state() != proto::DrainRecord::FINISHED)
+        *staging = co_await control::DrainApi(coordinator).update_drain(request, "sim");
+    });
+    require(world().run_until([&] { return *done; }, 3min), "no progress: cancelling {}", id);
+    if (staging->resent() > 0) note("a cancelled staging counted its resends");
+    ended.push_back(*staging);
+  }
+  return ended;
 }
 
 }  // namespace gangway::sim

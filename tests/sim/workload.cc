@@ -142,6 +142,19 @@ void pause_now_and_then(const api::Drain& drain, const bool& done) {
   }
 }
 
+void stage_in_vain(const std::string& rack, uint64_t cap, Faults& faults) {
+  const Time began = now();
+  faults.begin();
+  stage_if_asked(rack, cap);
+  world().run_for(world().between(2s, 8s));
+  faults.end();
+  faults.resume_drains();
+  stage_if_asked(rack, cap);  // sends again what the faults have destroyed
+  for (const api::Drain& staging : cancel_stagings())
+    audit_resends(staging, began, /*undisturbed=*/false);
+  await_calm();
+}
+
 void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults* faults) {
   api::DrainRequest request;
   request.add_places(rack);
@@ -150,6 +163,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   if (world().one_in(4)) request.set_max_pause_us(5'000'000);  // so that final rounds are large
   spdlog::info("draining {} at {}", rack, format_bit_rate(cap));
   const Time began = now();
+  if (world().stages && faults != nullptr && world().one_in(4)) stage_in_vain(rack, cap, *faults);
   const bool strikes_staging = world().stages && faults != nullptr && world().one_in(2);
   if (strikes_staging) faults->begin();
   stage_if_asked(rack, cap);

@@ -107,7 +107,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::ResendCount> {
         sources_in_tally_ = request.sources_size();
         ++tallies_;
-        co_return proto::ResendCount();
+        co_return resends;
       });
   network.listen();
   ledger_.leaders.put(transaction, name, 0, leader);

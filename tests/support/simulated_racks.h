@@ -80,6 +80,7 @@ class SimulatedRacks {
       next_passes;                               // by guest, from the back
   std::map<std::string, std::string> staged_on;  // by guest
   std::set<std::string> with_writable_disk;      // guests
+  proto::ResendCount resends;                    // as each rack counts them
 
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).sync_request.cap_bits_per_second();

@@ -131,7 +131,8 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
 
 Task<> Closer::close() {
   const size_t counted_moves = cluster_.records.moves_of(state_.id()).size();
-  const api::Drain resends = co_await count_resends(state_);
+  const api::Drain resends = co_await count_resends(
+      {cluster_, state_.record, state_.entered, state_.began, state_.is_taken_up_late});
   const SafetyEvidence evidence = co_await wait_for_hosts();
   if (definitions_.step()) co_return;  // the hosts may have only just listed some
   std::string on_hosts = why_libvirt_is_not_empty(cluster_, state_.record, evidence);

@@ -1,11 +1,22 @@
 #pragma once
 
-#include "control/drain/drain_state.h"
+#include "control/cluster_view.h"
 
 namespace gangway::control {
 
-// Counts the pages that a drain sent into a rack more than once, by asking each rack that it
+// What this coordinator knows of a drain or a staging that is about to end.
+struct GangHistory {
+  ClusterView& cluster;
+  const proto::DrainRecord& record;
+  const Names& entered;           // the racks that it may have sent pages into
+  Time began;                     // when this coordinator took it up
+  bool is_taken_up_late = false;  // moves had begun by then
+
+  const std::string& id() const { return record.gang().id(); }
+};
+
+// Counts the pages that a gang sent into a rack more than once, by asking each rack that it
 // entered. It returns a summary that has only the fields about resends. Loop only.
-Task<api::Drain> count_resends(const DrainState& state);
+Task<api::Drain> count_resends(GangHistory gang);
 
 }  // namespace gangway::control

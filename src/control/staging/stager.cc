@@ -2,6 +2,7 @@
 
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
+#include "control/drain/resend_counter.h"
 #include "control/staging/record.h"
 
 namespace gangway::control {
@@ -39,8 +40,9 @@ void Stager::step(std::map<std::string, RackSpec>& specs) {
                                                             : cluster_.records.rack_of(place));
     for (const std::string& rack : racks) {
       specs[rack].gangs.push_back(current.gang());
-      // An earlier coordinator's passes may still be sending while this one plans.
-      if (passes_.empty() && !is_ready(staging))
+      // An earlier coordinator's passes may still be sending while this one plans. The count of
+      // resends uses the uplinks too.
+      if (passes_.empty() && (!is_ready(staging) || is_ending()))
         passes_.hold_cap(current.cap_bits_per_second(), specs[rack]);
       if (!uplinks_at_start_.contains(rack)) uplinks_at_start_[rack] = cluster_.racks.uplink(rack);
     }
@@ -54,8 +56,7 @@ void Stager::take_next_step() {
   const DrainRecord& current = record();
   const bool is_open = cluster_.records.open_stagings().contains(id_);
   const bool is_idle = passes_.empty();
-  if (is_open && (has_expired() || (is_idle && current.state() == DrainRecord::CANCELLING)))
-    return start("ending", &Stager::finish);
+  if (is_open && is_ending()) return start("ending", &Stager::finish);
   if (is_open && is_idle && current.state() == DrainRecord::RUNNING &&
       !is_ready(current.staging()) && cluster_.is_polled()) {
     if (planned_round_ != current.staging().round()) return start("planning", &Stager::plan);
@@ -79,6 +80,10 @@ bool Stager::has_expired() const {
   const bool rests =
       is_ready(staging) || (record().state() == DrainRecord::PAUSED && passes_.running() == 0);
   return rests && cluster_.ledger.clock_ms() >= staging.expires_clock_ms();
+}
+
+bool Stager::is_ending() const {
+  return has_expired() || (passes_.empty() && record().state() == DrainRecord::CANCELLING);
 }
 
 void Stager::note(const Passes::Ended& ended) {
@@ -182,11 +187,19 @@ Task<> Stager::end_round() {
   });
 }
 
+// The resends are counted first, since the hosts erase their records with the pages.
 Task<> Stager::finish() {
-  co_await store([this](DrainRecord& next) -> std::string {
+  const uint64_t counted_news = news_;
+  DrainRecord counted = record();
+  hand_over(*counted.mutable_staging());
+  const Names entered(counted.staging().entered().begin(), counted.staging().entered().end());
+  for (const std::string& rack : entered) co_await cluster_.racks.refresh(rack);
+  const api::Drain resends = co_await count_resends({cluster_, counted, entered, began_});
+  co_await store([&](DrainRecord& next) -> std::string {
+    if (!is_staging(next) || !is_ending() || news_ != counted_news) return {};
     const bool is_cancelled = next.state() == DrainRecord::CANCELLING;
-    if (!is_staging(next) || !(is_cancelled || has_expired())) return {};
     api::Drain summary = progress();
+    summary.MergeFrom(resends);
     next.set_state(DrainRecord::FINISHED);
     next.set_result(DrainRecord::CANCELLED);
     next.clear_vault_key();
@@ -200,7 +213,7 @@ Task<> Stager::finish() {
     next.set_summary(summary.SerializeAsString());
     return is_cancelled ? "its pages are erased" : "expired; its pages are erased";
   });
-  for (const std::string& rack : record().staging().entered()) {
+  for (const std::string& rack : entered) {
     for (const std::string& host : cluster_.records.hosts_in(rack))
       cluster_.racks.request_reconcile(host);
   }

@@ -26,6 +26,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
     return value_at(cluster_.ledger.drains.all(), id_).record;
   }
   bool has_expired() const;
+  bool is_ending() const;
   void note(const Passes::Ended& ended);
   void add_news(proto::Staging& staging) const;
   void take_next_step();

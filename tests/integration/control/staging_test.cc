@@ -45,6 +45,12 @@ class StagingTest : public CoordinatorTest {
     request.set_cap_bits_per_second(2 * kLowCap);
     return drain_api().update_drain(request, "ada");
   }
+  Task<> restart_daemon(std::string host) {
+    const Time before = now();
+    racks_->restart_daemon(host);
+    co_await eventually(
+        [&] { return coordinator().reconciler()->cluster.racks.health(host).left > before; });
+  }
   const DrainRecord& record(const api::Drain& drain) {
     return *control_->ledger.drains.find(drain.id());
   }
@@ -107,10 +113,34 @@ TEST_F(StagingTest, TheCountOfResendsIsALowerBoundIfBothEndsHaveForgottenAPass) 
     co_await stage(staging_of("r1", "r2"));
     racks_->hold_orders = true;
     const api::Drain started = co_await start(request("r1"));
-    for (const std::string host : {"r1-h01", "r2-h01", "r2-h02"}) racks_->restart_daemon(host);
-    co_await coordinator().reconciler()->cluster.racks.refresh("r2");
+    for (int pass = 1; pass <= 12; ++pass) racks_->resends.add_confirmed_moves(pass);
+    for (const auto* host : {"r1-h01", "r2-h01", "r2-h02"}) co_await restart_daemon(host);
     co_await update(started, api::UpdateDrain::CANCEL);
     EXPECT_THAT((co_await finish(started)).uncounted_racks(), testing::ElementsAre("r2"));
+  });
+}
+
+TEST_F(StagingTest, ACancelledStagingCountsItsResendsAfterAFailure) {
+  test([&]() -> Task<> {
+    (*racks_->resends.mutable_resent())["a lost host"] = 5;
+    for (int pass = 1; pass <= 12; ++pass) racks_->resends.add_confirmed_moves(pass);
+    const api::Drain staging = co_await stage(staging_of("r1", "r2"));
+    co_await restart_daemon("r2-h02");
+    const api::Drain ended = co_await finish(co_await update(staging, api::UpdateDrain::CANCEL));
+    EXPECT_EQ(ended.resent(), 5);
+    EXPECT_THAT(ended.uncounted_racks(), testing::IsEmpty());
+  });
+}
+
+TEST_F(StagingTest, AnExpiredStagingNamesAnEarlierRackThatHasForgottenItsPasses) {
+  test([&]() -> Task<> {
+    co_await stage(staging_of("r1", "r2"));
+    for (const auto* host : {"r1-h01", "r2-h01", "r2-h02"}) co_await restart_daemon(host);
+    api::StageRequest again = staging_of("r1", "r3");
+    again.set_keep_seconds(1);
+    const api::Drain ended = co_await finish(co_await begin(again));
+    EXPECT_TRUE(ended.staged().expired());
+    EXPECT_THAT(ended.uncounted_racks(), testing::Contains("r2"));
   });
 }
 

@@ -21,5 +21,15 @@ TEST(Outcome, ShowsThePausesOfADrainThatMovedNothing) {
   EXPECT_THAT(describe_outcome(drain), HasSubstr("longest 1200 ms"));
 }
 
+TEST(Outcome, GivesTheResendsOfAStagingThatHasEnded) {
+  api::Drain staging;
+  staging.set_kind(proto::DrainRecord::STAGE_PAGES);
+  staging.set_state(proto::DrainRecord::FINISHED);
+  staging.set_resent(5);
+  staging.add_uncounted_racks("r2");
+  EXPECT_THAT(describe_outcome(staging),
+              AllOf(HasSubstr("resent 5 pages"), HasSubstr("may be too low for r2")));
+}
+
 }  // namespace
 }  // namespace gangway::cli

@@ -178,7 +178,9 @@ std::string describe_gone(const google::protobuf::RepeatedPtrField<api::Straggle
 }
 
 std::string state_of(const api::Drain& drain) {
-  if (is_staged(drain)) return "staged";
+  if (is_staged(drain) && drain.staged().shortfalls().empty()) return "staged";
+  if (is_staged(drain))
+    return fmt::format("{}/{} staged", drain.staged().staged_guests(), drain.staged().guests());
   if (drain.staged().expired()) return "expired";
   if (drain.moves().lost() > 0 && drain.result() == DrainRecord::DRAINED)
     return fmt::format("drained, {} down", drain.moves().lost());

@@ -37,9 +37,10 @@ std::string describe_staging(const api::Drain& staging) {
   }
   if (!is_staged(staging))
     return text + fmt::format("Staging {} is {}.\n", staging.id(), state_of(staging));
-  return text +
-         fmt::format("No guest has moved. `gangway drain {}` will use these pages until {}.\n",
-                     joined(staging.places(), " "), local_time(staged.expires_unix_ms()));
+  return text + fmt::format("No guest has moved. `gangway drain {}` will use {} until {}.\n",
+                            joined(staging.places(), " "),
+                            staged.shortfalls().empty() ? "these pages" : "what it can",
+                            local_time(staged.expires_unix_ms()));
 }
 
 std::string describe_adopted(const api::Staged& staged) {

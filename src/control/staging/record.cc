@@ -1,5 +1,6 @@
 #include "control/staging/record.h"
 
+#include "control/drain/routes.h"
 #include "ledger/rules/fetches.h"
 
 namespace gangway::control {
@@ -123,6 +124,12 @@ void apply_plan(const Records& records, const api::Plan& plan, proto::Staging& s
   }
   staging.clear_guests();
   for (auto& [name, guest] : guests) *staging.add_guests() = std::move(guest);
+}
+
+bool may_enter(const Records& records, const DrainRecord& drain, const std::string& rack) {
+  const auto is_closed = [&](const auto& host) { return will_be_cordoned(records, drain, host); };
+  return (drain.to().empty() || has(drain.to(), rack)) &&
+         !std::ranges::all_of(records.hosts_in(rack), is_closed);
 }
 
 api::Staged summarise_staging(const Records& records, const DrainRecord& drain) {

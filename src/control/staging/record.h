@@ -33,6 +33,9 @@ void cancel_overtaken_stagings(const Records& records, const proto::DrainRecord&
 // Replaces the staging's guests with the plan's. One whose ends stay the same keeps its result.
 void apply_plan(const Records& records, const api::Plan& plan, proto::Staging& staging);
 
+// Whether the drain could put a guest into that rack, and so use the pages that are staged there.
+bool may_enter(const Records& records, const proto::DrainRecord& drain, const std::string& rack);
+
 api::Staged summarise_staging(const Records& records, const proto::DrainRecord& drain);
 
 }  // namespace gangway::control

@@ -27,6 +27,25 @@ std::string shortfall_of(const StagePass& pass) {
                                               : "its pass was cut short";
 }
 
+// This is never stored, since the pages outlast a reboot, and count again after an uncordon.
+void note_pages_out_of_reach(const ClusterView& cluster, DrainRecord& staging) {
+  Names closed;
+  for (const std::string& rack : staging.staging().entered()) {
+    if (!may_enter(cluster.records, staging, rack)) closed.insert(rack);
+  }
+  for (proto::StagedGuest& guest : *staging.mutable_staging()->mutable_guests()) {
+    const std::string& host = guest.destination();
+    const std::string& rack = cluster.records.rack_of(host);
+    if (!guest.shortfall().empty() || guest.round() != staging.staging().round()) continue;
+    if (closed.contains(rack) ||
+        (cluster.records.cordoned(host) && cluster.racks.unreachable(host))) {
+      guest.set_shortfall(
+          fmt::format("{} has its pages, but takes no guests now; repeat `gangway stage`",
+                      closed.contains(rack) ? rack : host));
+    }
+  }
+}
+
 }  // namespace
 
 void Stager::step(std::map<std::string, RackSpec>& specs) {
@@ -222,6 +241,7 @@ Task<> Stager::finish() {
 api::Drain Stager::progress() const {
   DrainRecord current = record();
   add_news(*current.mutable_staging());
+  note_pages_out_of_reach(cluster_, current);
   api::Drain progress = summarise(cluster_.records, current);
   progress.mutable_staged()->set_staging_guests(passes_.running());
   for (const std::string& host : cluster_.records.hosts_in(as_drain(std::move(current)))) {

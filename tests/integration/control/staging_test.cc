@@ -157,6 +157,26 @@ TEST_F(StagingTest, ADryRunSeesLostPagesAndAGuestStaysInItsStagedRack) {
   });
 }
 
+TEST_F(StagingTest, GuestsAreNotStagedWhileThePlaceOfTheirPagesIsDrained) {
+  test([&]() -> Task<> {
+    const api::Drain staging = co_await stage(staging_of("r1", "r2"));
+    co_await drain("r2");
+    const api::Staged staged = progress(staging).staged();
+    EXPECT_EQ(staged.staged_guests(), 0);
+    EXPECT_EQ(staged.shortfalls_size(), 12);
+    for (const api::Straggler& each : staged.shortfalls())
+      EXPECT_THAT(each.reason(), HasSubstr("r2 has its pages"));
+    co_await cordon("r2", false);
+    EXPECT_EQ(progress(staging).staged().staged_guests(), 12);
+
+    co_await drain("r2-h02");
+    EXPECT_EQ(progress(staging).staged().staged_guests(), 12);  // its neighbours can fetch them
+    co_await go_away("r2-h02");
+    EXPECT_LT(progress(staging).staged().staged_guests(), 12);
+    EXPECT_EQ((co_await stage(staging_of("r1"))).staged().staged_guests(), 12);
+  });
+}
+
 TEST_F(StagingTest, ANewCoordinatorEndsTheRoundWithinItsCap) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await hold(staging_of("r1"));

@@ -31,5 +31,15 @@ TEST(Outcome, GivesTheResendsOfAStagingThatHasEnded) {
               AllOf(HasSubstr("resent 5 pages"), HasSubstr("may be too low for r2")));
 }
 
+TEST(State, AStagingIsCalledStagedOnlyIfAllItsGuestsAre) {
+  api::Drain staging;
+  staging.set_kind(proto::DrainRecord::STAGE_PAGES);
+  staging.mutable_staged()->set_ready(true);
+  staging.mutable_staged()->set_guests(1);
+  EXPECT_EQ(state_of(staging), "staged");
+  staging.mutable_staged()->add_shortfalls();
+  EXPECT_EQ(state_of(staging), "0/1 staged");
+}
+
 }  // namespace
 }  // namespace gangway::cli

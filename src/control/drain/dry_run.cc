@@ -232,12 +232,17 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
 }  // namespace
 
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
-                        double deadline_seconds) {
+                        double deadline_seconds, Names left_out) {
   const Time began = now();
   const SafetyEvidence evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
+  const auto leaving = [&] {
+    std::vector<std::string> guests = cluster.records.guests_in(drain);
+    std::erase_if(guests, [&](const std::string& guest) { return left_out.contains(guest); });
+    return guests;
+  };
   Survey survey(cluster);
   TaskGroup questions;
-  questions.start(survey.take(drain, cluster.records.guests_in(drain), /*patience=*/INFINITY));
+  questions.start(survey.take(drain, leaving(), /*patience=*/INFINITY));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   DefinitionList definitions;
@@ -251,7 +256,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
 
   PlanRequest request{.drain = drain, .others = others};
   std::vector<api::PlannedMove> failed;
-  for (const auto& name : cluster.records.guests_in(drain)) {
+  for (const auto& name : leaving()) {
     const proto::GuestRecord& guest = *cluster.records.guest(name);
     if (guest.state() == proto::GuestRecord::FAILED) {
       failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));

@@ -4,8 +4,8 @@
 
 namespace gangway::control {
 
-// A survey and a plan, for a drain that has not been started.
+// A survey and a plan, for a drain that has not been started. It ignores the guests `left_out`.
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
-                        double deadline_seconds);
+                        double deadline_seconds, Names left_out = {});
 
 }  // namespace gangway::control

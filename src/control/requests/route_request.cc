@@ -75,11 +75,7 @@ Routes routes_of_return(const Records& records, const Names& places) {
       if (records.unreadable_moves_of(drain) > 0)
         throw Error(Error::kCorrupt, "a record of drain {} is unreadable; see docs/store.md",
                     drain);
-      for (const std::string& name : records.moves_of(drain)) {
-        const proto::MoveRecord& move = *records.ledger.moves.find(name);
-        if (move.handed_over_unix_ms() != 0 && records.is_in(place, move.source()))
-          routes.try_emplace(present_name(records, move), move.source());
-      }
+      routes.merge(guests_taken_from(records, place, drain));
     }
   }
   return routes;
@@ -99,6 +95,17 @@ std::string contested_guest(const Records& records, const DrainRecord& routed,
 }
 
 }  // namespace
+
+Routes guests_taken_from(const Records& records, const std::string& place,
+                         const std::string& drain) {
+  Routes homes;
+  for (const std::string& name : records.moves_of(drain)) {
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    if (move.handed_over_unix_ms() != 0 && records.is_in(place, move.source()))
+      homes.try_emplace(present_name(records, move), move.source());
+  }
+  return homes;
+}
 
 void add_routes(const Records& records, const api::DrainRequest& request, DrainRecord& drain) {
   const bool returns = !request.return_to().empty();

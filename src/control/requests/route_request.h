@@ -5,6 +5,11 @@
 
 namespace gangway::control {
 
+// The guests that a drain has moved out of a place, by their present names, with the host of each.
+std::map<std::string, std::string> guests_taken_from(const Records& records,
+                                                     const std::string& place,
+                                                     const std::string& drain);
+
 // Gives a new drain its kind, its routes, and the racks that it may enter. The hosts must have
 // listed their domains. Throws if the request cannot be carried out.
 void add_routes(const Records& records, const api::DrainRequest& request,

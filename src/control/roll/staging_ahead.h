@@ -10,7 +10,11 @@ namespace gangway::control {
 // Returns whether it has started any. A staging that cannot start never stops the roll.
 Task<bool> stage_next_racks(Coordinator& coordinator, api::Roll& roll, std::string actor);
 
-// Cancels those that no drain has adopted.
+// If this is a roll's staging: the guests that the roll will take home before it drains another
+// rack.
+Names visitors_of(const Records& records, const proto::DrainRecord& staging);
+
+// Cancels the stagings that no drain has adopted.
 Task<> cancel_stagings(Coordinator& coordinator, api::Roll roll, std::string actor);
 
 }  // namespace gangway::control

@@ -3,6 +3,7 @@
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
 #include "control/drain/resend_counter.h"
+#include "control/roll/staging_ahead.h"
 #include "control/staging/record.h"
 
 namespace gangway::control {
@@ -171,7 +172,8 @@ Task<> Stager::store_news() {
 // The ends of a pass ask the ledger for their orders, so the plan is stored before any is given.
 Task<> Stager::plan() {
   const uint32_t round = record().staging().round();
-  const api::Plan plan = co_await dry_run(cluster_, as_drain(record()), others_(), 0);
+  const api::Plan plan = co_await dry_run(cluster_, as_drain(record()), others_(), 0,
+                                          visitors_of(cluster_.records, record()));
   const auto is_current = [&](const DrainRecord& staging) {
     return is_staging(staging) && staging.staging().round() == round;
   };

@@ -72,6 +72,27 @@ TEST_F(RollTest, TheNextRackIsStagedIntoThoseThatAreDoneWhileTheCommandRuns) {
   });
 }
 
+TEST_F(RollTest, GuestsThatWillReturnFirstAreNotStagedWithTheNextRack) {
+  test([&]() -> Task<> {
+    co_await racks_->add_guests("r2", 1, kGuest);
+    co_await cordon("r3");
+    const std::vector<std::string> order{"r1", "r2"};
+    request_.set_return_guests(true);
+    co_await start_client(order);
+    for (; commands_.empty(); co_await sleep(10ms)) co_await advance();
+    EXPECT_EQ(guests_in("r2"), 15);
+    co_await cordon("r3", false);
+    next_.clear_outcomes();
+    co_await advance();
+    const auto staged = [&] {
+      return coordinator().reconciler()->progress(roll_.racks(1).staging()).staged();
+    };
+    co_await eventually([&] { return staged().ready(); });
+    EXPECT_EQ(staged().guests(), 3);
+    EXPECT_EQ(racks_->staged_on.size(), 3);
+  });
+}
+
 TEST_F(RollTest, ItsStagingIsCancelledWithItAndCanBeLeftOut) {
   test([&]() -> Task<> {
     const std::vector<std::string> order{"r3", "r1"};

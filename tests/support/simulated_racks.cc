@@ -407,7 +407,7 @@ Task<> SimulatedRacks::stage(Rack& from, proto::MoveOrder order) {
   }
   if (pass.outcome() == proto::StagePass::DONE) {
     pass.set_staged_pages(memory_[order.guest()] / kPageSize);
-    staged_on[order.guest()] = order.destination();
+    staged_on.emplace(order.guest(), order.destination());
   }
   *from.ended_passes.Add() = pass;
 }

@@ -77,10 +77,10 @@ class SimulatedRacks {
   std::vector<proto::MoveOrder> held_orders;
   bool hold_passes = false;  // they run until they are stopped
   std::map<std::string, std::vector<proto::StagePass::Outcome>>
-      next_passes;                               // by guest, from the back
-  std::map<std::string, std::string> staged_on;  // by guest
-  std::set<std::string> with_writable_disk;      // guests
-  proto::ResendCount resends;                    // as each rack counts them
+      next_passes;                                          // by guest, from the back
+  std::set<std::pair<std::string, std::string>> staged_on;  // a guest, and a host with its pages
+  std::set<std::string> with_writable_disk;                 // guests
+  proto::ResendCount resends;                               // as each rack counts them
 
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).sync_request.cap_bits_per_second();

@@ -3,7 +3,6 @@
 #include "control/drain/outlook.h"
 #include "control/drain/planner.h"
 #include "control/nova/limits.h"
-#include "ledger/rules/staging.h"
 
 namespace gangway::control {
 
@@ -39,9 +38,8 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
     const api::PlannedMove& move = step.move;
     const proto::GuestRecord* guest = cluster.records.guest(move.guest());
     if (guest == nullptr || move.destination().empty()) continue;
-    const auto& staged = ledger::staged_guest(request.drain.staging(), move.guest());
-    if (cluster.records.rack_of(staged.destination()) == move.destination_rack())
-      plan.totals.set_staged_bytes(plan.totals.staged_bytes() + survey.staged_bytes(move.guest()));
+    plan.totals.set_staged_bytes(plan.totals.staged_bytes() +
+                                 survey.staged_bytes(move.guest(), move.destination_rack()));
     load.add(load_of(cluster, survey, request.drain,
                      {.source = move.source(),
                       .destination = move.destination(),

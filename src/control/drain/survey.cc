@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/pool.h"
+#include "control/staging/record.h"
 #include "ledger/rules/questions.h"
-#include "ledger/rules/staging.h"
 
 namespace gangway::control {
 namespace {
+
+using Samples = absl::flat_hash_set<Sample>;
 
 constexpr Duration kTimeout = 4s;
 // A host needs about 6 s to hash 160 GiB that are all new, and a dry run must end within 30 s.
@@ -33,6 +35,49 @@ void sign_for(const Records& records, const proto::DrainRecord& drain, const std
               proto::Survey& request) {
   if (!drain.staging().entered().empty()) *request.mutable_staged_gang() = drain.gang();
   ledger::sign_question(request, records.answer_keys(records.hosts_in(rack)));
+}
+
+// By rack, the guests whose staged pages are to be looked for there: first those that were last
+// staged there. A guest that cannot go to its own rack may have pages from an earlier round in any
+// other.
+std::map<std::string, std::vector<std::string>> where_to_look(
+    const Records& records, const proto::DrainRecord& drain,
+    const std::vector<std::string>& guests) {
+  std::map<std::string, std::vector<std::string>> by_rack;
+  for (const std::string& rack : drain.staging().entered()) {
+    if (may_enter(records, drain, rack)) by_rack.try_emplace(rack);
+  }
+  std::vector<std::string> displaced;
+  for (const std::string& name : guests) {
+    const std::string& host = ledger::staged_guest(drain.staging(), name).destination();
+    const auto own = by_rack.find(records.rack_of(host));
+    (own != by_rack.end() ? own->second : displaced).push_back(name);
+  }
+  for (auto& [rack, names] : by_rack) names.insert(names.end(), displaced.begin(), displaced.end());
+  return by_rack;
+}
+
+// Adds to `staged` those of a guest's samples that a rack seems to have, and returns their share.
+// Samples are in the order of their hashes, so the first few, which the rack was asked about, stand
+// for all. Those that another guest has added are left aside, or shared pages would count twice.
+double add_staged(const std::vector<Sample>& samples, size_t asked, const Samples& told,
+                  Samples& staged) {
+  std::vector<bool> answers;
+  size_t guesses = 0;
+  double share = 0;
+  for (size_t i = 0; i < samples.size(); ++i) {
+    bool is_staged = staged.contains(samples[i]);
+    if (!is_staged && i < asked) {
+      is_staged = told.contains(samples[i]);
+      answers.push_back(is_staged);
+    } else if (!is_staged) {
+      is_staged = answers.empty() || answers[guesses++ % answers.size()];
+    }
+    if (!is_staged) continue;
+    staged.insert(samples[i]);
+    share += 1.0 / samples.size();
+  }
+  return share;
 }
 
 }  // namespace
@@ -102,51 +147,48 @@ Task<> Survey::find_held(const proto::DrainRecord& drain) {
                                                        kTimeout, note);
 }
 
-// A guest's samples are in the order of their hashes, so its first few stand for all.
 Task<> Survey::find_staged(const proto::DrainRecord& drain,
                            const std::vector<std::string>& guests) {
   const size_t for_each = std::max(1.0, kMaxWanted / guests.size());
-  std::map<std::string, std::vector<const proto::StagedGuest*>> by_rack;
-  std::map<std::string, std::set<Sample>> wanted;
-  for (const std::string& name : guests) {
-    const proto::StagedGuest& guest = ledger::staged_guest(drain.staging(), name);
-    const std::string& rack = cluster_.records.rack_of(guest.destination());
-    if (rack.empty() || !contents_.contains(name)) continue;
-    by_rack[rack].push_back(&guest);
-    const std::vector<Sample>& samples = contents_[name]->samples;
-    wanted[rack].insert(samples.begin(), samples.begin() + std::min(for_each, samples.size()));
-  }
+  auto by_rack = where_to_look(cluster_.records, drain, guests);
   std::map<std::string, proto::Survey> requests;
-  for (const auto& [rack, samples] : wanted) {
+  for (auto& [rack, names] : by_rack) {
+    std::erase_if(names, [&](const std::string& name) { return !contents_.contains(name); });
+    if (names.empty()) continue;
+    std::set<Sample> wanted;
+    for (const std::string& name : names) {
+      const std::vector<Sample>& samples = contents_[name]->samples;
+      wanted.insert(samples.begin(), samples.begin() + std::min(for_each, samples.size()));
+    }
     requests[rack].set_one_in(sampling_.one_in);
-    requests[rack].mutable_wanted()->Add(samples.begin(), samples.end());
+    requests[rack].mutable_wanted()->Add(wanted.begin(), wanted.end());
     sign_for(cluster_.records, drain, rack, requests[rack]);
   }
+  std::map<std::string, double> best_shares;
   const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
-    const absl::flat_hash_set<Sample> staged(reply.staged().begin(), reply.staged().end());
-    for (const proto::StagedGuest* guest : by_rack[rack]) note_staged(*guest, for_each, staged);
+    const Samples told(reply.staged().begin(), reply.staged().end());
+    Samples staged;
+    for (const std::string& name : by_rack[rack]) {
+      const Content& content = *contents_[name];
+      const proto::StagedGuest& guest = ledger::staged_guest(drain.staging(), name);
+      double share = add_staged(content.samples, for_each, told, staged);
+      // A domain that has not been hashed since is taken to be as it was staged.
+      if (content.samples.empty() && !guest.uuid().empty() &&
+          cluster_.records.rack_of(guest.destination()) == rack) {
+        share = std::min(1.0, guest.staged_pages() * kPageSize / (content.nonzero_bytes + 1));
+      }
+      staged_bytes_[{name, rack}] = share * content.nonzero_bytes;
+      best_shares[name] = std::max(best_shares[name], share);
+    }
+    held_[rack].merge(staged);
   };
   co_await cluster_.racks.ask_each<proto::SurveyReply>("looking for samples in the staged pages",
                                                        requests, kTimeout, note);
-}
-
-// A guest that has not been hashed since is taken to be as it was staged.
-void Survey::note_staged(const proto::StagedGuest& guest, size_t asked,
-                         const absl::flat_hash_set<Sample>& staged) {
-  Content content = *contents_[guest.guest()];
-  const std::vector<Sample>& samples = content.samples;
-  auto& held = held_[cluster_.records.rack_of(guest.destination())];
-  double share = 0;
-  for (size_t i = 0; i < samples.size(); ++i) {
-    if (!staged.contains(samples[i % asked])) continue;
-    held.insert(samples[i]);
-    share += 1.0 / samples.size();
+  for (const auto& [name, share] : best_shares) {
+    Content content = *contents_[name];
+    content.unsampled_bytes *= 1 - share;
+    contents_[name] = std::make_shared<Content>(std::move(content));
   }
-  if (samples.empty() && !guest.uuid().empty())
-    share = std::min(1.0, guest.staged_pages() * kPageSize / (content.nonzero_bytes + 1));
-  staged_bytes_[guest.guest()] = share * content.nonzero_bytes;
-  content.unsampled_bytes *= 1 - share;
-  contents_[guest.guest()] = std::make_shared<Content>(std::move(content));
 }
 
 // A host hashes only for a moment in each answer, so one that is silent is soon known to be.

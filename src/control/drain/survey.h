@@ -46,8 +46,10 @@ class Survey {
   const absl::flat_hash_set<Sample>& held(const std::string& rack) const {
     return value_at(held_, rack);
   }
-  // How much of the guest's memory is staged, and still the same.
-  double staged_bytes(const std::string& guest) const { return value_at(staged_bytes_, guest); }
+  // How much of the guest's memory is staged in that rack, and still the same.
+  double staged_bytes(const std::string& guest, const std::string& rack) const {
+    return value_at(staged_bytes_, std::pair(guest, rack));
+  }
   std::optional<double> free_cores(const proto::HostRecord* host) const;  // if it has been told
   void note_arrival(const std::string& guest, const std::string& rack);
 
@@ -59,8 +61,6 @@ class Survey {
                         std::vector<proto::GuestSurvey>& surveyed);
   Task<> find_held(const proto::DrainRecord& drain);
   Task<> find_staged(const proto::DrainRecord& drain, const std::vector<std::string>& guests);
-  void note_staged(const proto::StagedGuest& guest, size_t asked,
-                   const absl::flat_hash_set<Sample>& staged);
   void note_free_cores(const std::string& rack, const proto::SurveyReply& reply);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t max) const;
@@ -74,7 +74,7 @@ class Survey {
   absl::flat_hash_map<std::string, proto::GuestSurvey> pauses_;
   absl::flat_hash_map<uint64_t, double> free_cores_;  // by HostRecord.processors
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
-  absl::flat_hash_map<std::string, double> staged_bytes_;
+  absl::flat_hash_map<std::pair<std::string, std::string>, double> staged_bytes_;
 };
 
 }  // namespace gangway::control

@@ -157,6 +157,18 @@ TEST_F(StagingTest, ADryRunSeesLostPagesAndAGuestStaysInItsStagedRack) {
   });
 }
 
+TEST_F(StagingTest, ADryRunCountsThePagesThatAnEarlierRoundSentToItsRack) {
+  test([&]() -> Task<> {
+    co_await stage(staging_of("r1", "r2"));
+    co_await stage(staging_of("r1", "r3"));
+    for (const auto* rack : {"r2", "r3"}) {
+      const api::Plan plan = co_await drain_api().plan_drain(request("r1", rack));
+      EXPECT_GE(plan.staged_bytes(), 0.99 * (plan.memory_bytes() - plan.zero_bytes())) << rack;
+      EXPECT_LT(plan.core_bytes(), plan.memory_bytes() / 20) << rack;
+    }
+  });
+}
+
 TEST_F(StagingTest, GuestsAreNotStagedWhileThePlaceOfTheirPagesIsDrained) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await stage(staging_of("r1", "r2"));

@@ -86,15 +86,21 @@ std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::Drai
   return hosts;
 }
 
+// A host knows only the names that it has by now, so a dry run keeps `planned` too.
 Task<std::string> choose_host(ClusterView& cluster, std::vector<std::string> hosts,
-                              proto::GuestDefinition guest, Definitions::Given& given) {
+                              proto::GuestDefinition guest, Definitions::Given& given,
+                              PlannedNames* planned = nullptr) {
   std::vector<std::string> needs = ledger::needs_to_ask(guest.libvirt());
   needs.push_back(ledger::need_of_name(guest.libvirt()));
   Error refusal(Error::kInvalid, "no permitted host with libvirt is live and large enough");
   for (const std::string& host : hosts) {
     given[host] += guest.memory_bytes();  // at once, since others are choosing too
-    const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
-    if (unmet && std::ranges::all_of(*unmet, &std::string::empty)) co_return host;
+    auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
+    if (unmet && std::ranges::all_of(*unmet, &std::string::empty)) {
+      if (planned == nullptr || planned->emplace(host, guest.libvirt().name()).second)
+        co_return host;
+      unmet->emplace_back("is to get another domain of that name");
+    }
     given[host] -= guest.memory_bytes();
     if (!unmet) {
       refusal = Error(Error::kUnknown, "{} has not said whether it could run it", host);
@@ -117,7 +123,7 @@ api::Straggler entry_of(const Domain& domain, const std::string& reason) {
 }  // namespace
 
 Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
-                                         Time deadline) {
+                                         PlannedNames planned, Time deadline) {
   std::vector<Domain> domains = shut_off_domains(cluster, drain);
   domains.resize(std::min<size_t>(domains.size(), kMaxListed));
   DefinitionList list;
@@ -129,7 +135,7 @@ Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecor
     try {
       const proto::GuestDefinition guest = co_await describe(cluster, domains[i]);
       const std::vector<std::string> hosts = hosts_for(cluster, drain, guest, given, {});
-      list[i].set_destination(co_await choose_host(cluster, hosts, guest, given));
+      list[i].set_destination(co_await choose_host(cluster, hosts, guest, given, &planned));
       list[i].clear_reason();
     } catch (const Error& error) {
       list[i] = entry_of(domains[i], error.what());

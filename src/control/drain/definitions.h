@@ -7,9 +7,12 @@ namespace gangway::control {
 // Each is as in api::Drain::definitions.
 using DefinitionList = google::protobuf::RepeatedPtrField<api::Straggler>;
 
-// Where a drain would put the definitions of its hosts' shut-off domains.
+// Pairs of a host and the name of a domain that a plan gives it. libvirt allows a name only once.
+using PlannedNames = std::set<std::pair<std::string, std::string>>;
+
+// Where a drain would put the definitions of its hosts' shut-off domains, beside those `planned`.
 Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecord drain,
-                                         Time deadline);
+                                         PlannedNames planned, Time deadline);
 
 // Moves those definitions, if the drain has been asked to, once its guests have left. The ledger
 // has each move, so a new coordinator only has to look at what is still there. Loop only.

@@ -229,6 +229,16 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
   }
 }
 
+PlannedNames names_in(const Records& records, const Plan& plan) {
+  PlannedNames names;
+  for (const Plan::Step& step : plan.steps) {
+    const proto::GuestRecord* guest = records.guest(step.move.guest());
+    if (guest != nullptr && !step.move.destination().empty())
+      names.emplace(step.move.destination(), guest->definition().libvirt().name());
+  }
+  return names;
+}
+
 }  // namespace
 
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
@@ -248,7 +258,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   DefinitionList definitions;
   if (drain.moves_definitions()) {
     questions.start([&]() -> Task<> {
-      definitions = co_await foresee_definitions(cluster, drain, began + kWaitForReadings);
+      definitions =
+          co_await foresee_definitions(cluster, drain, PlannedNames(), began + kWaitForReadings);
     });
   }
   co_await questions.join();
@@ -282,6 +293,13 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     }
   }
   Plan plan = co_await plan_with_same_copies(cluster, survey, std::move(request), began);
+  // Definitions move last, so they give way to running domains of their names.
+  const PlannedNames running = names_in(cluster.records, plan);
+  const auto clashes = [&](auto& each) {
+    return running.contains({each.destination(), each.guest()});
+  };
+  if (std::ranges::any_of(definitions, clashes))
+    definitions = co_await foresee_definitions(cluster, drain, running, began + kWaitForAnswers);
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
   for (const std::string& obstacle : plan.totals.obstacles()) {

@@ -1,4 +1,5 @@
 #include "domains_fixture.h"
+#include "proto/definitions.pb.h"
 
 namespace gangway::control {
 namespace {
@@ -17,6 +18,35 @@ TEST_F(DomainDrainsTest, ADomainIsStoppedInVainThreeTimesAtMost) {
     EXPECT_EQ(done.refusals_size(), 1);
     for (const auto& refusal : done.refusals())
       EXPECT_THAT(refusal.reason(), testing::HasSubstr("stopped in vain 3 times"));
+  });
+}
+
+TEST_F(DomainDrainsTest, ADryRunPlansNoTwoDomainsOfOneNameOntoOneHost) {
+  test([&]() -> Task<> {
+    uint64_t number = 1;
+    for (const auto* host : {"r3-h01", "r3-h03"}) {
+      co_await racks_->add_libvirt(host);
+      co_await racks_->listen_for_settle(host);
+      const proto::GuestDefinition twin = racks_->start_domain(host, "web", ++number, kGuest);
+      racks_->libvirt(host).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);
+      racks_->router_of(host).on<proto::DescribeShutOff>(
+          net::Allow::kControl,
+          [twin](auto&, net::Call&) -> Task<proto::GuestDefinition> { co_return twin; });
+    }
+    co_await racks_->add_libvirt("r2-h03");
+    co_await coordinator().catch_up();
+    for (const auto* host : {"r3-h01", "r3-h03", "r2-h03"}) co_await look_at(host);
+
+    api::DrainRequest asked = request("r3", "r2");
+    asked.set_move_definitions(true);
+    const api::Plan plan = co_await drain_api().plan_drain(asked);
+    std::vector<std::string> outcomes;
+    for (const auto& move : plan.moves()) outcomes.push_back(move.destination());
+    for (const auto& each : plan.definitions())
+      outcomes.push_back(each.destination() + each.reason());
+    EXPECT_THAT(outcomes,
+                testing::UnorderedElementsAre("r2-h02", "r2-h03",
+                                              testing::HasSubstr("another domain of that name")));
   });
 }
 

@@ -3,8 +3,26 @@
 #include "control/drain/outlook.h"
 #include "control/drain/planner.h"
 #include "control/nova/limits.h"
+#include "control/staging/record.h"
 
 namespace gangway::control {
+namespace {
+
+// A domain has no replicas. Its host's neighbours only mirror the record from which resends are
+// counted, so it does without them if it would otherwise be left behind. Returns whether any would.
+bool open_small_racks(const Records& records, const Plan& plan, PlanRequest& request) {
+  Names refused;
+  for (const Plan::Step& step : plan.steps) {
+    if (!step.move.destination().empty() || step.may_fit_later || step.pause_unfit) continue;
+    const proto::GuestRecord* guest = records.guest(step.move.guest());
+    if (guest != nullptr && guest->definition().has_libvirt()) refused.insert(step.move.guest());
+  }
+  for (PlanRequest::Waiting& each : request.waiting)
+    each.takes_small_racks |= refused.contains(each.guest);
+  return !refused.empty();
+}
+
+}  // namespace
 
 api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string& reason) {
   api::PlannedMove move;
@@ -32,7 +50,14 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
     const auto names = request.waiting | std::views::transform(&PlanRequest::Waiting::guest);
     co_await NovaLimits::fetch(cluster, {names.begin(), names.end()});
   }
+  const StagedRacks staged_racks(cluster.records, request.drain);
+  for (PlanRequest::Waiting& each : request.waiting) {
+    const proto::StagedGuest& staged = ledger::staged_guest(request.drain.staging(), each.guest);
+    each.takes_small_racks = staged_racks.can_take(staged) && staged_racks.is_small(staged);
+  }
   Plan plan = co_await place_guests(cluster, survey, request);
+  if (plan.has_small_racks && open_small_racks(cluster.records, plan, request))
+    plan = co_await place_guests(cluster, survey, request);
   HostLoad load;
   for (const Plan::Step& step : plan.steps) {
     const api::PlannedMove& move = step.move;

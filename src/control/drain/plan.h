@@ -17,6 +17,7 @@ struct PlanRequest {
     std::string tried_rack;
     Names avoid;                            // hosts
     std::vector<std::string> failed_hosts;  // as in RetryPolicy
+    bool takes_small_racks = false;         // those with fewer than `copies` uncordoned hosts
   };
   struct Underway {  // not to be changed, but the rest must be planned around it
     std::string guest, destination;
@@ -46,6 +47,7 @@ struct Plan {
   std::vector<Step> steps;             // one for each waiting guest, in order
   api::Plan totals;                    // without its moves
   std::vector<std::string> permitted;  // the hosts that it could have used
+  bool has_small_racks = false;        // a permitted one has libvirt
 };
 
 // Builds a placement problem from the cluster's current state, and solves it off the loop. It

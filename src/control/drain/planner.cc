@@ -26,7 +26,7 @@ class Planner {
     for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
     for (const auto& waiting : request.waiting) {
-      if (!refuse_unreadable(waiting.guest) && !refuse_domain(waiting.guest) &&
+      if (!refuse_unreadable(waiting.guest) && !refuse_domain(waiting) &&
           !refuse_for_pause(waiting.guest))
         add_mover(waiting);
     }
@@ -47,7 +47,7 @@ class Planner {
   }
 
   Plan interpret(const placement::Placement& placement) {
-    Plan plan{.permitted = permitted_};
+    Plan plan{.permitted = permitted_, .has_small_racks = has_small_racks_};
     for (const auto& placed : placement.moves) {
       plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
       candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
@@ -87,16 +87,24 @@ class Planner {
   // Which of the candidates could run a guest. Most guests of a drain share one.
   struct Fit : HostChecks::Fit {
     std::vector<int> avoid;
+    bool has_no_rack = false;
   };
 
-  const Fit& fit_of(const proto::GuestDefinition& guest) {
+  const Fit& fit_of(const PlanRequest::Waiting& waiting) {
+    const proto::GuestDefinition& guest = cluster_.records.guest(waiting.guest)->definition();
     const std::string& place = ledger::route_of(drain_, guest.name()).destination();
     std::optional<NeedAnswers::Key> needs;
     if (guest.has_libvirt()) needs = survey_.hosts().key_of(guest);
-    const auto [entry, is_new] = fits_.try_emplace({place, needs});
+    const auto [entry, is_new] = fits_.try_emplace({place, needs, waiting.takes_small_racks});
     Fit& fit = entry->second;
     if (!is_new) return fit;
-    fit = {fit_on_route(cluster_.records, survey_.hosts(), guest, place, permitted_)};
+    const auto& open = waiting.takes_small_racks ? permitted_ : in_large_racks_;
+    fit = {fit_on_route(cluster_.records, survey_.hosts(), guest, place, open)};
+    fit.has_no_rack = open.empty();
+    if (!waiting.takes_small_racks) {
+      fit.unable.insert(fit.unable.end(), in_small_racks_.begin(), in_small_racks_.end());
+      std::ranges::sort(fit.unable);
+    }
     for (const auto* hosts : {&fit.unable, &fit.unsure}) {
       for (const std::string& host : *hosts) fit.avoid.push_back(hosts_.find(host));
     }
@@ -129,14 +137,17 @@ class Planner {
       return !will_be_cordoned(cluster_.records, drain_, host);
     };
     const int copies = drain_.gang().copies();
-    if (std::ranges::count_if(hosts, staying) < copies) return;
+    const bool is_small = std::ranges::count_if(hosts, staying) < copies;
     const bool usable = std::ranges::count_if(hosts, [&](const std::string& host) {
                           return cluster_.racks.live(host) && staying(host);
-                        }) >= copies;
+                        }) >= (is_small ? 1 : copies);
 
     bool has_room = false;
     for (const auto& host : hosts) {
-      if (!staying(host)) continue;
+      if (!staying(host) || (is_small && !cluster_.records.has_libvirt(host))) continue;
+      has_small_racks_ |= is_small;
+      if (is_small && !uses_small_racks_) continue;
+      (is_small ? in_small_racks_ : in_large_racks_).push_back(host);
       const Candidate& room = candidates_[host] = room_on(host);
       permitted_.push_back(host);
       has_room |= room.free_memory > 0 && cluster_.racks.live(host);
@@ -219,10 +230,10 @@ class Planner {
     return true;
   }
 
-  bool refuse_domain(const std::string& name) {
-    const proto::GuestRecord& guest = *cluster_.records.guest(name);
+  bool refuse_domain(const PlanRequest::Waiting& waiting) {
+    const proto::GuestRecord& guest = *cluster_.records.guest(waiting.guest);
     std::string reason = ledger::why_it_must_stay(guest.definition());
-    const Fit& fit = reason.empty() ? fit_of(guest.definition()) : fits_anywhere_;
+    const Fit& fit = reason.empty() ? fit_of(waiting) : fits_anywhere_;
     if (reason.empty()) reason = fit.obstacle;
     const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, permitted_)
                                                 : NovaLimits::Refusal{reason, !fit.unsure.empty()};
@@ -249,8 +260,7 @@ class Planner {
     for (const auto& host : waiting.failed_hosts) {
       if (hosts_.find(host) != kNowhere) mover.failed_on.push_back(hosts_.find(host));
     }
-    const Fit& fit = fit_of(definition);
-    unable_.push_back(&fit.unable);
+    const Fit& fit = *fit_of_mover_.emplace_back(&fit_of(waiting));
     mover.avoid.insert(mover.avoid.end(), fit.avoid.begin(), fit.avoid.end());
     mover.is_mirrored = !definition.has_libvirt();
     mover.vcpus = definition.vcpus();
@@ -297,13 +307,13 @@ class Planner {
 
   Plan::Step refuse(int number, const placement::Placement& placement) const {
     const Problem::Mover& mover = problem_.movers[number];
+    const Fit& fit = *fit_of_mover_[number];
     Plan::Step step{begin_move(number)};
     step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
     std::vector<int> roomy;
     for (const auto& [host, room] : candidates_) {
-      if (room.free_memory < mover.memory || std::ranges::binary_search(*unable_[number], host))
-        continue;
+      if (room.free_memory < mover.memory || std::ranges::binary_search(fit.unable, host)) continue;
       if (!room.free_pools.has_room_for(mover.memory, mover.huge)) continue;
       if (has(room.groups, mover.group) || closed_racks_[number].contains(room.rack)) {
         crowded_by_group = true;
@@ -320,17 +330,19 @@ class Planner {
                                            "keep replicas, or has just failed to take it");
       return step;
     }
-    if (candidates_.empty()) {
-      const char* purpose = mover.is_mirrored ? " to keep replicas of its image" : "";
-      step.move.set_refused(fmt::format("no permitted rack has {} uncordoned hosts{}",
-                                        drain_.gang().copies(), purpose));
+    if (fit.has_no_rack && !mover.is_mirrored) {
+      step.move.set_refused("no permitted rack has an uncordoned host with libvirt");
+    } else if (fit.has_no_rack) {
+      step.move.set_refused(
+          fmt::format("no permitted rack has {} uncordoned hosts to keep replicas of its image",
+                      drain_.gang().copies()));
     } else if (crowded_by_group) {
       step.move.set_refused(
           fmt::format("every host with room for it {}has a guest of its group, {}",
                       mover.needs_own_rack ? "or its rack " : "", groups_.name(mover.group)));
     } else {
       step.move.set_refused(fmt::format("no permitted host {}has {} of {} left for it",
-                                        unable_[number]->empty() ? "" : "that could run it ",
+                                        fit.unable.empty() ? "" : "that could run it ",
                                         format_bytes(mover.memory),
                                         mover.huge.total() > 0 ? "huge pages" : "memory"));
     }
@@ -362,6 +374,8 @@ class Planner {
   const PlanRequest& request_;
   const proto::DrainRecord& drain_;
   const bool guests_are_starting_ = cluster_.is_starting_guests();
+  const bool uses_small_racks_ =
+      std::ranges::any_of(request_.waiting, &PlanRequest::Waiting::takes_small_racks);
   Problem problem_;
   NovaLimits nova_{cluster_, drain_};
   Numbering racks_, hosts_, sources_, groups_, movers_;
@@ -369,10 +383,12 @@ class Planner {
   std::vector<uint64_t> caps_;  // by rack
   absl::flat_hash_map<std::string, Candidate> candidates_;
   std::vector<std::string> permitted_;  // the candidates' names
-  std::map<std::pair<std::string, std::optional<NeedAnswers::Key>>, Fit> fits_;
+  std::vector<std::string> in_large_racks_,
+      in_small_racks_;  // the same, as in PlanRequest::Waiting
+  bool has_small_racks_ = false;
+  std::map<std::tuple<std::string, std::optional<NeedAnswers::Key>, bool>, Fit> fits_;
   const Fit fits_anywhere_{};
-  std::vector<const std::vector<std::string>*>
-      unable_;                       // by mover: the candidates that cannot run it
+  std::vector<const Fit*> fit_of_mover_;
   std::vector<Names> closed_racks_;  // by mover: those that others of its group have or get
   uint32_t unsurveyed_ = 0;
 };

@@ -38,8 +38,8 @@ bool has_been_out(const GangHistory& gang, const std::string& host) {
          gang.cluster.ledger.hosts.revision(host) > gang.record.started_after();
 }
 
-// A core transfer is recorded in `copies` logs, and a host that is out may lose its log or the end
-// of it.
+// A core transfer is recorded in the logs of `copies` uncordoned hosts, if the rack has so many. A
+// host that is out may lose its log or the end of it.
 bool may_have_lost_record(const GangHistory& gang, const std::string& rack) {
   const auto was_out = [&](const std::string& host) { return has_been_out(gang, host); };
   // One that is still out may have been cut off from its mirror first.
@@ -50,12 +50,17 @@ bool may_have_lost_record(const GangHistory& gang, const std::string& rack) {
     if (may_be_in(gang, rack, host)) return true;  // nobody follows its health
   }
   const auto& hosts = gang.cluster.records.hosts_in(rack);
+  const auto is_open = [&](const std::string& host) {
+    return !gang.cluster.records.cordoned(host);
+  };
+  const int64_t open = std::max<int64_t>(1, std::ranges::count_if(hosts, is_open));
   // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
   // their page caches if a drain is not announced for a while.
   return gang.is_taken_up_late || gang.record.staging().destination_failed() ||
          gang.record.coordinator_term() != gang.cluster.term.number() ||
          std::ranges::any_of(hosts, is_still_out) ||
-         std::ranges::count_if(hosts, was_out) >= gang.record.gang().copies();
+         std::ranges::count_if(hosts, was_out) >=
+             std::min<int64_t>(open, gang.record.gang().copies());
 }
 
 // Only a failure allows a resend, and counting them takes a pass over the vaults.

@@ -44,16 +44,15 @@ std::map<std::string, std::vector<std::string>> where_to_look(
     const Records& records, const proto::DrainRecord& drain,
     const std::vector<std::string>& guests) {
   std::map<std::string, std::vector<std::string>> by_rack;
-  for (const std::string& rack : drain.staging().entered()) {
-    if (may_enter(records, drain, rack)) by_rack.try_emplace(rack);
-  }
+  const StagedRacks racks(records, drain);
   std::vector<std::string> displaced;
   for (const std::string& name : guests) {
-    const std::string& host = ledger::staged_guest(drain.staging(), name).destination();
-    const auto own = by_rack.find(records.rack_of(host));
-    (own != by_rack.end() ? own->second : displaced).push_back(name);
+    const proto::StagedGuest& guest = ledger::staged_guest(drain.staging(), name);
+    (racks.can_take(guest) ? by_rack[records.rack_of(guest.destination())] : displaced)
+        .push_back(name);
   }
-  for (auto& [rack, names] : by_rack) names.insert(names.end(), displaced.begin(), displaced.end());
+  for (const std::string& rack : racks.names())
+    std::ranges::copy(displaced, std::back_inserter(by_rack[rack]));
   return by_rack;
 }
 

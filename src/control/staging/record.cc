@@ -126,10 +126,26 @@ void apply_plan(const Records& records, const api::Plan& plan, proto::Staging& s
   for (auto& [name, guest] : guests) *staging.add_guests() = std::move(guest);
 }
 
-bool may_enter(const Records& records, const DrainRecord& drain, const std::string& rack) {
-  const auto is_closed = [&](const auto& host) { return will_be_cordoned(records, drain, host); };
-  return (drain.to().empty() || has(drain.to(), rack)) &&
-         !std::ranges::all_of(records.hosts_in(rack), is_closed);
+StagedRacks::StagedRacks(const Records& records, const DrainRecord& drain)
+    : records_(records), copies_(drain.gang().copies()) {
+  for (const std::string& rack : drain.staging().entered()) {
+    if (!drain.to().empty() && !has(drain.to(), rack)) continue;
+    for (const std::string& host : records.hosts_in(rack))
+      add_count(open_hosts_, rack, !will_be_cordoned(records, drain, host));
+  }
+}
+
+uint32_t StagedRacks::open_hosts(const proto::StagedGuest& guest) const {
+  return value_at(open_hosts_, records_.rack_of(guest.destination()));
+}
+
+bool StagedRacks::can_take(const proto::StagedGuest& guest) const {
+  const bool is_domain = !guest.uuid().empty();
+  return open_hosts(guest) > 0 && (is_domain || !is_small(guest));
+}
+
+bool StagedRacks::is_small(const proto::StagedGuest& guest) const {
+  return open_hosts(guest) < copies_;
 }
 
 api::Staged summarise_staging(const Records& records, const DrainRecord& drain) {

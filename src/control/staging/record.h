@@ -2,6 +2,8 @@
 // no `routes`, so nothing takes it for a drain: it cordons no host, and makes none safe.
 #pragma once
 
+#include <ranges>
+
 #include "control/records.h"
 #include "ledger/rules/staging.h"
 #include "proto/api.pb.h"
@@ -33,8 +35,23 @@ void cancel_overtaken_stagings(const Records& records, const proto::DrainRecord&
 // Replaces the staging's guests with the plan's. One whose ends stay the same keeps its result.
 void apply_plan(const Records& records, const api::Plan& plan, proto::Staging& staging);
 
-// Whether the drain could put a guest into that rack, and so use the pages that are staged there.
-bool may_enter(const Records& records, const proto::DrainRecord& drain, const std::string& rack);
+// The racks that a staging has entered, and that its drain could enter now.
+class StagedRacks {
+ public:
+  StagedRacks(const Records& records, const proto::DrainRecord& drain);
+
+  auto names() const { return std::views::keys(open_hosts_); }
+  // These two are about the rack of the guest's pages.
+  bool can_take(const proto::StagedGuest& guest) const;
+  bool is_small(const proto::StagedGuest& guest) const;  // as in PlanRequest::Waiting
+
+ private:
+  uint32_t open_hosts(const proto::StagedGuest& guest) const;
+
+  const Records& records_;
+  const uint32_t copies_;
+  Records::Counts open_hosts_;  // by rack: those that the drain leaves uncordoned
+};
 
 api::Staged summarise_staging(const Records& records, const proto::DrainRecord& drain);
 

@@ -30,20 +30,15 @@ std::string shortfall_of(const StagePass& pass) {
 
 // This is never stored, since the pages outlast a reboot, and count again after an uncordon.
 void note_pages_out_of_reach(const ClusterView& cluster, DrainRecord& staging) {
-  Names closed;
-  for (const std::string& rack : staging.staging().entered()) {
-    if (!may_enter(cluster.records, staging, rack)) closed.insert(rack);
-  }
+  const StagedRacks racks(cluster.records, staging);
   for (proto::StagedGuest& guest : *staging.mutable_staging()->mutable_guests()) {
-    const std::string& host = guest.destination();
-    const std::string& rack = cluster.records.rack_of(host);
     if (!guest.shortfall().empty() || guest.round() != staging.staging().round()) continue;
-    if (closed.contains(rack) ||
-        (cluster.records.cordoned(host) && cluster.racks.unreachable(host))) {
-      guest.set_shortfall(
-          fmt::format("{} has its pages, but takes no guests now; repeat `gangway stage`",
-                      closed.contains(rack) ? rack : host));
-    }
+    const std::string& host = guest.destination();
+    const bool is_off = cluster.records.cordoned(host) && cluster.racks.unreachable(host);
+    if (racks.can_take(guest) && !is_off) continue;
+    guest.set_shortfall(
+        fmt::format("{} has its pages, but cannot take it now; repeat `gangway stage`",
+                    racks.can_take(guest) ? host : cluster.records.rack_of(host)));
   }
 }
 

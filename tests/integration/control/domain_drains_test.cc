@@ -1,3 +1,4 @@
+#include "control/requests/staging_api.h"
 #include "domains_fixture.h"
 #include "proto/definitions.pb.h"
 
@@ -50,13 +51,57 @@ TEST_F(DomainDrainsTest, ADryRunPlansNoTwoDomainsOfOneNameOntoOneHost) {
   });
 }
 
+TEST_F(DomainDrainsTest, ADomainTakesARacksOnlyUncordonedHostButAnEmulatedGuestDoesNot) {
+  test([&]() -> Task<> {
+    for (const auto* host : {"r2-h01", "r2-h03"}) co_await cordon(host);
+    api::DrainRequest both = request("r3", "r2");
+    both.add_places("r1-h01");
+    const api::Drain done = co_await finish(co_await start(both));
+    EXPECT_EQ(done.moves().committed(), 1);
+    EXPECT_EQ(racks_->libvirt(kDestination).domains.size(), 1);
+    EXPECT_EQ(done.refusals_size(), 4);
+    for (const auto& refusal : done.refusals())
+      EXPECT_THAT(refusal.reason(), testing::HasSubstr("2 uncordoned hosts to keep replicas"));
+  });
+}
+
+TEST_F(DomainDrainsTest, ADomainPrefersARackThatCanMirrorItsRecords) {
+  test([&]() -> Task<> {
+    co_await racks_->add_libvirt("r3-h01");
+    co_await cordon("r3-h03");
+    co_await look_at("r3-h01");
+    const auto goes_to = [](auto host) {
+      return testing::ElementsAre(testing::Property(&api::PlannedMove::destination, host));
+    };
+    api::Plan plan = co_await drain_api().plan_drain(request(kSource));
+    EXPECT_THAT(plan.moves(), goes_to(testing::AnyOf(kDestination, kThird)));
+    for (const auto* rack : {"r1", "r2"}) co_await cordon(rack);
+    plan = co_await drain_api().plan_drain(request(kSource));
+    EXPECT_THAT(plan.moves(), goes_to("r3-h01"));
+  });
+}
+
+TEST_F(DomainDrainsTest, ADomainFollowsItsStagedPagesIntoARackWithOneUncordonedHost) {
+  test([&]() -> Task<> {
+    api::StageRequest asked;
+    asked.add_places("r3");
+    asked.add_to("r2");
+    const api::Drain staging = co_await StagingApi(coordinator()).start(asked, "ada");
+    const auto staged = [&] { return coordinator().reconciler()->progress(staging.id()).staged(); };
+    co_await eventually([&] { return staged().ready(); });
+    for (const auto* host : {"r2-h01", "r2-h03"}) co_await cordon(host);
+    EXPECT_EQ(staged().staged_guests(), 1);
+    EXPECT_GT((co_await drain_api().plan_drain(request("r3"))).staged_bytes(), 0);
+  });
+}
+
 TEST_F(DomainsTest, ADomainIsNotRefusedForWantOfReplicas) {
   test([&]() -> Task<> {
     co_await cordon("r2");
     const api::Plan plan = co_await drain_api().plan_drain(request("r3", "r2"));
-    EXPECT_THAT(plan.moves(),
-                testing::ElementsAre(testing::Property(
-                    &api::PlannedMove::refused, "no permitted rack has 2 uncordoned hosts")));
+    EXPECT_THAT(plan.moves(), testing::ElementsAre(testing::Property(
+                                  &api::PlannedMove::refused,
+                                  "no permitted rack has an uncordoned host with libvirt")));
   });
 }
 

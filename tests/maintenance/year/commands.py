@@ -299,7 +299,7 @@ def doctor(cluster):
     require_equal("hosts examined", sorted(h["name"] for h in done.reply["hosts"]), model.powered())
     leaving = model.listed([place])
     is_off = bool(model.off.intersection(model.hosts_in([place])))
-    if is_off or any(not model.hosts_for(guest, [place]) for guest in leaving):
+    if is_off or any(not model.hosts_for(guest, [place], last_resort=True) for guest in leaving):
         require(problems, f"doctor sees nothing wrong with a drain of {place}")
     elif model.destinations([place]) and all(model.cordoned(host) for host in model.off):
         doubtful = any(model.separated(guest) or guest.may_be_refused for guest in leaving)

@@ -45,7 +45,7 @@ def dry_run(cluster, places, to):
     taken = Counter((leaving[move["guest"]].group, move["destination"]) for move in planned)
     for move in plan["moves"]:
         guest = leaving[move["guest"]]
-        hosts = model.hosts_for(guest, places, to)
+        hosts = model.hosts_for(guest, places, to, last_resort=not move["refused"])
         if move["refused"]:
             free = {h for h in hosts if not (model.separated(guest) and taken[guest.group, h])}
             require(guest.may_be_refused or not free, f"{free} could take {move}")
@@ -123,7 +123,8 @@ def follow_moves(cluster):
         require(not guest.manager, f"it should not have been moved: {move}")
         require_equal(f"the source of {guest.name}", move["source"], guest.host)
         require(guest.host in model.hosts_in(drain.places), f"nobody asked for {move}")
-        require(move["destination"] in drain.allowed, f"only {drain.allowed} could take {move}")
+        allowed = drain.allowed_for_domains if guest.is_domain else drain.allowed
+        require(move["destination"] in allowed, f"only {allowed} could take {move}")
         for place, since in model.cordons.items():
             closed = move["destination"] in model.hosts_in([place])
             require(not closed or move["handed_over_unix_ms"] <= since, f"past a cordon: {move}")

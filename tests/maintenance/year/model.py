@@ -70,6 +70,7 @@ class Drain:
     struck: bool = False  # by a fault
     disturbed: bool = False  # by anything that may abort a move
     allowed: set[str] = field(default_factory=set)  # hosts that could take guests at some time
+    allowed_for_domains: set[str] = field(default_factory=set)
     excused: set[str] = field(default_factory=set)  # guests that had nowhere to go at some time
     applied: set[str] = field(default_factory=set)  # the moves that the model has followed
     report: dict | None = None  # as it was at the end
@@ -122,26 +123,28 @@ class Model:
     def being_drained(self):
         return set(self.hosts_in(place for drain in self.open_drains() for place in drain.places))
 
-    def destinations(self, places=(), to=()):
+    def destinations(self, places=(), to=(), least=COPIES):
         """A rack accepts guests only while `copies` of its hosts are live and not cordoned."""
         closed = self.off.union(self.hosts_in([*self.cordons, *places]))
         usable = [[h for h in self.racks[rack] if h not in closed] for rack in to or self.racks]
-        return {host for hosts in usable if len(hosts) >= COPIES for host in hosts}
+        return {host for hosts in usable if len(hosts) >= least for host in hosts}
 
     def separated(self, guest):
         return self.groups.get(guest.group, {}).get("separate_hosts", False)
 
-    def hosts_for(self, guest, places=(), to=()):
-        """Where a drain of those places could put it now."""
+    def hosts_for(self, guest, places=(), to=(), last_resort=False):
+        """Where a drain of those places could put it now. A domain's last resort is any host."""
         if guest.manager:
             return set()
         fellows = [g for g in self.listed() if g.group == guest.group and g is not guest]
         taken = {fellow.host for fellow in fellows if self.separated(guest)}
-        return self.destinations(places, to) - taken
+        least = 1 if last_resort and guest.is_domain else COPIES
+        return self.destinations(places, to, least) - taken
 
     def note_what_open_drains_may_do(self):
         for drain in self.open_drains():
             drain.allowed |= self.destinations(drain.places, drain.to)
+            drain.allowed_for_domains |= self.destinations(drain.places, drain.to, least=1)
             for guest in self.listed(drain.places):
                 if guest.may_be_refused or not self.hosts_for(guest, drain.places, drain.to):
                     drain.excused.add(guest.name)

@@ -1,7 +1,7 @@
 #include "control/drain/planner.h"
 
 #include "base/pool.h"
-#include "control/drain/numbering.h"
+#include "control/drain/destinations.h"
 #include "control/drain/routes.h"
 #include "control/nova/limits.h"
 #include "ledger/rules/domains.h"
@@ -15,7 +15,6 @@ using placement::kNowhere;
 using placement::Problem;
 
 constexpr size_t kAmpleHosts = 256;
-constexpr double kMinHostSpeed = 10e6;  // bytes a second; a host that says less is not believed
 
 // Translates from the cluster to a Problem, and from its Placement back.
 class Planner {
@@ -23,7 +22,6 @@ class Planner {
   Planner(const ClusterView& cluster, const Survey& survey, const PlanRequest& request)
       : cluster_(cluster), survey_(survey), request_(request), drain_(request.drain) {
     problem_.dedup = drain_.gang().dedup();
-    for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
     for (const auto& waiting : request.waiting) {
       if (!refuse_unreadable(waiting.guest) && !refuse_domain(waiting) &&
@@ -38,19 +36,19 @@ class Planner {
   bool is_short_of_hosts() const {
     return std::ranges::any_of(fits_,
                                [&](const auto& entry) {
-                                 const size_t able = permitted_.size() -
+                                 const size_t able = to_.permitted.size() -
                                                      entry.second.unable.size() -
                                                      entry.second.unsure.size();
-                                 return able < std::min(kAmpleHosts, permitted_.size() / 2);
+                                 return able < std::min(kAmpleHosts, to_.permitted.size() / 2);
                                }) &&
            drain_.routes().empty();
   }
 
   Plan interpret(const placement::Placement& placement) {
-    Plan plan{.permitted = permitted_, .has_small_racks = has_small_racks_};
+    Plan plan{.permitted = to_.permitted, .has_small_racks = to_.has_small_racks};
     for (const auto& placed : placement.moves) {
       plan.steps.push_back({describe(placed), placed.host_seconds, placed.work});
-      candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
+      to_.candidates.at(to_.hosts.name(placed.host)).take(problem_.movers[placed.mover]);
       const auto& mover = problem_.movers[placed.mover];
       for (const int other : mover.needs_own_rack ? placement.unplaced : std::vector<int>()) {
         if (problem_.movers[other].group == mover.group)
@@ -70,20 +68,6 @@ class Planner {
   }
 
  private:
-  // A host that the drain is permitted to use, even if it cannot just now.
-  struct Candidate {
-    uint64_t free_memory = 0;
-    std::vector<int> groups;
-    std::string rack;
-    PagePools free_pools;
-
-    void take(const Problem::Mover& mover) {
-      free_memory -= mover.memory;
-      free_pools.take(mover.memory, mover.huge);
-      if (mover.group != placement::kNoGroup) groups.push_back(mover.group);
-    }
-  };
-
   // Which of the candidates could run a guest. Most guests of a drain share one.
   struct Fit : HostChecks::Fit {
     std::vector<int> avoid;
@@ -98,109 +82,24 @@ class Planner {
     const auto [entry, is_new] = fits_.try_emplace({place, needs, waiting.takes_small_racks});
     Fit& fit = entry->second;
     if (!is_new) return fit;
-    const auto& open = waiting.takes_small_racks ? permitted_ : in_large_racks_;
+    const auto& open = waiting.takes_small_racks ? to_.permitted : to_.in_large_racks;
     fit = {fit_on_route(cluster_.records, survey_.hosts(), guest, place, open)};
     fit.has_no_rack = open.empty();
     if (!waiting.takes_small_racks) {
-      fit.unable.insert(fit.unable.end(), in_small_racks_.begin(), in_small_racks_.end());
+      fit.unable.insert(fit.unable.end(), to_.in_small_racks.begin(), to_.in_small_racks.end());
       std::ranges::sort(fit.unable);
     }
     for (const auto* hosts : {&fit.unable, &fit.unsure}) {
-      for (const std::string& host : *hosts) fit.avoid.push_back(hosts_.find(host));
+      for (const std::string& host : *hosts) fit.avoid.push_back(to_.hosts.find(host));
     }
     std::erase(fit.avoid, kNowhere);
     return fit;
   }
 
-  uint64_t cap_of(const std::string& rack) const {
-    uint64_t cap = cluster_.records.cap_within(rack, drain_.cap_bits_per_second());
-    for (const uint64_t other : value_at(request_.others.caps, rack)) cap = std::min(cap, other);
-    return cap;
-  }
-
-  double speed_of(const std::string& host) const {
-    const uint64_t speed = cluster_.racks.health(host).bytes_per_second;
-    return speed == 0 ? placement::kAmpleSpeed
-                      : std::clamp<double>(speed, kMinHostSpeed, placement::kAmpleSpeed);
-  }
-
-  void add_rack(const std::string& name, const Names& hosts) {
-    const int rack = racks_.add(name);
-    const size_t drains = 1 + value_at(request_.others.caps, name).size();
-    caps_.push_back(cap_of(name));
-    problem_.racks.push_back({.bytes_per_second = caps_.back() / 8.0 / drains,
-                              .held = {survey_.held(name).begin(), survey_.held(name).end()}});
-    problem_.racks.back().is_preferred = has(drain_.prefer(), name);
-    if (!survey_.racks().has(drain_, name)) return;
-
-    const auto staying = [&](const std::string& host) {
-      return !will_be_cordoned(cluster_.records, drain_, host);
-    };
-    const int copies = drain_.gang().copies();
-    const bool is_small = std::ranges::count_if(hosts, staying) < copies;
-    const bool usable = std::ranges::count_if(hosts, [&](const std::string& host) {
-                          return cluster_.racks.live(host) && staying(host);
-                        }) >= (is_small ? 1 : copies);
-
-    bool has_room = false;
-    for (const auto& host : hosts) {
-      if (!staying(host) || (is_small && !cluster_.records.has_libvirt(host))) continue;
-      has_small_racks_ |= is_small;
-      if (is_small && !uses_small_racks_) continue;
-      (is_small ? in_small_racks_ : in_large_racks_).push_back(host);
-      const Candidate& room = candidates_[host] = room_on(host);
-      permitted_.push_back(host);
-      has_room |= room.free_memory > 0 && cluster_.racks.live(host);
-    }
-    if (usable && has_room) add_hosts(rack, hosts);
-  }
-
-  void add_hosts(int rack, const Names& hosts) {
-    const int first = problem_.hosts.size();
-    for (const auto& host : hosts) {
-      if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
-      if (!cluster_.inventory.knows(host)) continue;  // it may be full
-      const Candidate& room = candidates_[host];
-      const proto::HostRecord& record = *cluster_.ledger.hosts.find(host);
-      hosts_.add(host);
-      problem_.hosts.push_back(
-          {.rack = rack,
-           .free_memory = room.free_memory,
-           .free_disk = cluster_.free_disk(host) + value_at(request_.taken, host).disk,
-           .groups = room.groups,
-           .bytes_per_second = speed_of(host),
-           .memory = record.memory_bytes(),
-           .cores = static_cast<double>(record.cores()),
-           .vcpus = cluster_.records.load(host).vcpus,
-           .free_pools = room.free_pools});
-    }
-    for (int host = first; host < std::ssize(problem_.hosts); ++host) {
-      for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
-        // A dry run has cordoned nothing, so a host that it would empty may be among them.
-        const int mirror = hosts_.find(name);
-        if (mirror != kNowhere) problem_.hosts[host].mirrors.push_back(mirror);
-      }
-    }
-  }
-
-  Candidate room_on(const std::string& host) {
-    Candidate room{cluster_.free_memory(host)};
-    const PlanRequest::Taken& own = value_at(request_.taken, host);
-    room.rack = cluster_.records.rack_of(host);
-    room.free_memory += own.memory;
-    room.free_pools = cluster_.free_pools(host);
-    room.free_pools.take(own.memory, own.huge, -1);
-    room.free_memory -= std::min(room.free_memory, value_at(request_.others.memory, host));
-    for (const auto& group : cluster_.exclusive_groups(host)) {
-      if (!own.groups.contains(group)) room.groups.push_back(groups_.add(group));
-    }
-    return room;
-  }
-
   void add_underway(const PlanRequest::Underway& move) {
     const proto::GuestRecord& guest = *cluster_.records.guest(move.guest);
-    const int from = racks_.find(cluster_.records.rack_of(guest.owner()));
-    const int to = racks_.find(cluster_.records.rack_of(move.destination));
+    const int from = to_.racks.find(cluster_.records.rack_of(guest.owner()));
+    const int to = to_.racks.find(cluster_.records.rack_of(move.destination));
     if (from == kNowhere || to == kNowhere) return;
     problem_.promised[{from, to}] += move.bytes_left;
     const auto content = survey_.content(guest.definition());
@@ -235,7 +134,7 @@ class Planner {
     std::string reason = ledger::why_it_must_stay(guest.definition());
     const Fit& fit = reason.empty() ? fit_of(waiting) : fits_anywhere_;
     if (reason.empty()) reason = fit.obstacle;
-    const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, permitted_)
+    const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, to_.permitted)
                                                 : NovaLimits::Refusal{reason, !fit.unsure.empty()};
     if (why.empty()) return false;
     unfit_.push_back({.move = refused_move(guest, why), .may_fit_later = may_pass});
@@ -245,20 +144,20 @@ class Planner {
   void add_mover(const PlanRequest::Waiting& waiting) {
     const proto::GuestRecord& guest = *cluster_.records.guest(waiting.guest);
     const proto::GuestDefinition& definition = guest.definition();
-    Problem::Mover mover{.source_rack = racks_.find(cluster_.records.rack_of(guest.owner())),
+    Problem::Mover mover{.source_rack = to_.racks.find(cluster_.records.rack_of(guest.owner())),
                          .source_host = sources_.add(guest.owner()),
                          .memory = definition.memory_bytes(),
                          .content = survey_.content(definition),
-                         .tried_rack = racks_.find(waiting.tried_rack),
-                         .source_bytes_per_second = speed_of(guest.owner())};
+                         .tried_rack = to_.racks.find(waiting.tried_rack),
+                         .source_bytes_per_second = speed_of(cluster_, guest.owner())};
     mover.huge = ledger::huge_pages_of(definition);
     const std::string& staged = ledger::staged_guest(drain_.staging(), waiting.guest).destination();
-    mover.staged_rack = racks_.find(cluster_.records.rack_of(staged));
-    mover.staged_host = hosts_.find(staged);
-    if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
-    for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
+    mover.staged_rack = to_.racks.find(cluster_.records.rack_of(staged));
+    mover.staged_host = to_.hosts.find(staged);
+    if (cluster_.is_exclusive(definition.group())) mover.group = to_.groups.add(definition.group());
+    for (const auto& host : waiting.avoid) mover.avoid.push_back(to_.hosts.find(host));
     for (const auto& host : waiting.failed_hosts) {
-      if (hosts_.find(host) != kNowhere) mover.failed_on.push_back(hosts_.find(host));
+      if (to_.hosts.find(host) != kNowhere) mover.failed_on.push_back(to_.hosts.find(host));
     }
     const Fit& fit = *fit_of_mover_.emplace_back(&fit_of(waiting));
     mover.avoid.insert(mover.avoid.end(), fit.avoid.begin(), fit.avoid.end());
@@ -268,7 +167,7 @@ class Planner {
     const Names& closed = closed_racks_.emplace_back(cluster_.racks_closed_to(definition));
     for (const std::string& rack : closed) {
       for (const auto& host : cluster_.records.hosts_in(rack))
-        mover.avoid.push_back(hosts_.find(host));
+        mover.avoid.push_back(to_.hosts.find(host));
     }
     std::ranges::sort(mover.avoid);
     if (!drain_.gang().compress()) {
@@ -278,7 +177,7 @@ class Planner {
       mover.content = std::make_shared<Content>(std::move(raw));
     }
     problem_.movers.push_back(std::move(mover));
-    nova_.add_to(problem_, hosts_, guest);
+    nova_.add_to(problem_, to_.hosts, guest);
     movers_.add(waiting.guest);
     unsurveyed_ += !survey_.knows(waiting.guest);
   }
@@ -293,14 +192,14 @@ class Planner {
 
   api::PlannedMove describe(const placement::Placement::Move& placed) const {
     api::PlannedMove move = begin_move(placed.mover);
-    move.set_destination(hosts_.name(placed.host));
-    move.set_destination_rack(racks_.name(problem_.hosts[placed.host].rack));
+    move.set_destination(to_.hosts.name(placed.host));
+    move.set_destination_rack(to_.racks.name(problem_.hosts[placed.host].rack));
     move.set_core_bytes(placed.core_bytes);
     if (placed.throttled) {
       const auto& mover = problem_.movers[placed.mover];
       move.set_throttled(fmt::format("it writes {}/s, and a cap of {} may not keep up with that",
                                      format_bytes(mover.content->dirty_bytes_per_second),
-                                     format_bit_rate(caps_[mover.source_rack])));
+                                     format_bit_rate(to_.caps[mover.source_rack])));
     }
     return move;
   }
@@ -312,14 +211,14 @@ class Planner {
     step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
     std::vector<int> roomy;
-    for (const auto& [host, room] : candidates_) {
+    for (const auto& [host, room] : to_.candidates) {
       if (room.free_memory < mover.memory || std::ranges::binary_search(fit.unable, host)) continue;
       if (!room.free_pools.has_room_for(mover.memory, mover.huge)) continue;
       if (has(room.groups, mover.group) || closed_racks_[number].contains(room.rack)) {
         crowded_by_group = true;
         continue;
       }
-      roomy.push_back(hosts_.find(host));
+      roomy.push_back(to_.hosts.find(host));
     }
     if (!roomy.empty()) {
       const auto [why, may_pass] = nova_.why_full(problem_, placement, number, roomy);
@@ -339,7 +238,7 @@ class Planner {
     } else if (crowded_by_group) {
       step.move.set_refused(
           fmt::format("every host with room for it {}has a guest of its group, {}",
-                      mover.needs_own_rack ? "or its rack " : "", groups_.name(mover.group)));
+                      mover.needs_own_rack ? "or its rack " : "", to_.groups.name(mover.group)));
     } else {
       step.move.set_refused(fmt::format("no permitted host {}has {} of {} left for it",
                                         fit.unable.empty() ? "" : "that could run it ",
@@ -357,11 +256,11 @@ class Planner {
     totals.set_host_seconds(placement.host_seconds);
     totals.set_cap_bits_per_second(drain_.cap_bits_per_second());
     totals.set_unsurveyed(unsurveyed_);
-    for (size_t rack = 0; rack < caps_.size(); ++rack) {
+    for (size_t rack = 0; rack < to_.caps.size(); ++rack) {
       if (placement.bytes_out[rack] + placement.bytes_in[rack] == 0) continue;
       auto* uplink = totals.add_uplinks();
-      uplink->set_rack(racks_.name(rack));
-      uplink->set_cap_bits_per_second(caps_[rack]);
+      uplink->set_rack(to_.racks.name(rack));
+      uplink->set_cap_bits_per_second(to_.caps[rack]);
       uplink->set_bytes_out(placement.bytes_out[rack]);
       uplink->set_bytes_in(placement.bytes_in[rack]);
     }
@@ -374,18 +273,11 @@ class Planner {
   const PlanRequest& request_;
   const proto::DrainRecord& drain_;
   const bool guests_are_starting_ = cluster_.is_starting_guests();
-  const bool uses_small_racks_ =
-      std::ranges::any_of(request_.waiting, &PlanRequest::Waiting::takes_small_racks);
   Problem problem_;
+  Destinations to_{cluster_, survey_, request_, problem_};
   NovaLimits nova_{cluster_, drain_};
-  Numbering racks_, hosts_, sources_, groups_, movers_;
+  Numbering sources_, movers_;
   std::vector<Plan::Step> unfit_;
-  std::vector<uint64_t> caps_;  // by rack
-  absl::flat_hash_map<std::string, Candidate> candidates_;
-  std::vector<std::string> permitted_;  // the candidates' names
-  std::vector<std::string> in_large_racks_,
-      in_small_racks_;  // the same, as in PlanRequest::Waiting
-  bool has_small_racks_ = false;
   std::map<std::tuple<std::string, std::optional<NeedAnswers::Key>, bool>, Fit> fits_;
   const Fit fits_anywhere_{};
   std::vector<const Fit*> fit_of_mover_;

@@ -49,6 +49,7 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
   record.set_rack(hosts_.at(host).rack);
   record.set_address("127.0.0.1:1");  // nothing listens there
   record.set_memory_bytes(racks_.at(record.rack()).host_memory);
+  record.set_cores(cores);
   record.set_boot_id(hosts_.at(host).boot_id);
   record.set_has_libvirt(hosts_.at(host).libvirt.has_value());
   record.set_answer_key(kAnswerKey);

@@ -63,6 +63,7 @@ class SimulatedRacks {
   std::function<std::optional<proto::MoveRecord::AbortCause>(const proto::MoveOrder&)> objection;
   std::map<std::string, Duration> min_pauses;  // by guest: what its host predicts
   int surveys_until_hashed = 0;                // so many answers have no samples yet
+  uint32_t cores = 0;                          // of each host that registers from now on
   bool hold_moves = false;                     // open ones make no progress
   bool hold_orders = false;          // those that a leader has started do not reach their sources
   bool hold_stats = false;           // sources do not account for their decided moves

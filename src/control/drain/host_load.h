@@ -20,6 +20,8 @@ class HostLoad {
     bool is_domain = false;
     double cost = 1;            // of its cores, over what is usual
     double work = 0;            // as in placement::Content::host_work()
+    double nonzero_bytes = 0;   // of its memory
+    double staged_bytes = 0;    // a part of those, which its destination reads from a disk
     double uplink_seconds = 0;  // if it had the cap to itself
     bool is_open = false;
     double share_left = 1;  // of its pages, if it is open

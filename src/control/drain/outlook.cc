@@ -54,10 +54,13 @@ HostLoad::Move load_of(const ClusterView& cluster, const Survey& survey,
           .destination = destination,
           .free_source_cores = survey.free_cores(source),
           .free_destination_cores = survey.free_cores(destination),
-          .group = cluster.records.groups.find(path.group),
+          .group = cluster.records.groups.find(path.guest.group()),
           .is_domain = path.is_domain,
           .cost = path.is_domain ? cluster.cost_of_domains : 1,
           .work = path.work,
+          .nonzero_bytes = survey.content(path.guest)->nonzero_bytes,
+          .staged_bytes =
+              survey.staged_bytes(path.guest.name(), cluster.records.rack_of(path.destination)),
           .uplink_seconds = 8 * path.core_bytes / cap};
 }
 
@@ -100,7 +103,7 @@ void Outlook::add_up_the_rest() {
     HostLoad::Move move = load_of(state_.cluster, state_.survey, state_.record,
                                   {.source = entry.source,
                                    .destination = entry.destination,
-                                   .group = entry.definition.group(),
+                                   .guest = entry.definition,
                                    .is_domain = entry.is_domain,
                                    .core_bytes = entry.core_bytes,
                                    .work = entry.work});

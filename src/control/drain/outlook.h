@@ -15,7 +15,7 @@ class Survey;
 struct PlannedPath {
   const std::string& source;
   const std::string& destination;
-  const std::string& group;
+  const proto::GuestDefinition& guest;
   bool is_domain;
   double core_bytes, work;
 };

@@ -68,7 +68,7 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
     load.add(load_of(cluster, survey, request.drain,
                      {.source = move.source(),
                       .destination = move.destination(),
-                      .group = guest->definition().group(),
+                      .guest = guest->definition(),
                       .is_domain = guest->definition().has_libvirt(),
                       .core_bytes = static_cast<double>(move.core_bytes()),
                       .work = step.work}));

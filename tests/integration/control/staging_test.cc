@@ -169,6 +169,19 @@ TEST_F(StagingTest, ADryRunCountsThePagesThatAnEarlierRoundSentToItsRack) {
   });
 }
 
+TEST_F(StagingTest, APlanCountsTheCoresThatReadTheStagedPages) {
+  test([&]() -> Task<> {
+    racks_->cores = 1;
+    co_await racks_->add_rack("r4", 3, kHost);
+    co_await eventually([&] { return coordinator().reconciler()->cluster.racks.live("r4-h03"); });
+    const api::Plan unstaged = co_await drain_api().plan_drain(request("r1", "r4"));
+    co_await stage(staging_of("r1", "r4"));
+    const api::Plan staged = co_await drain_api().plan_drain(request("r1", "r4"));
+    EXPECT_LT(staged.core_bytes(), unstaged.core_bytes() / 10);
+    EXPECT_GT(staged.seconds(), 0.7 * unstaged.seconds());
+  });
+}
+
 TEST_F(StagingTest, GuestsAreNotStagedWhileThePlaceOfTheirPagesIsDrained) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await stage(staging_of("r1", "r2"));

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "placement/placement.h"
+
 namespace gangway::control {
 namespace {
 
@@ -67,6 +69,19 @@ TEST_F(HostLoadTest, HostsThatShareTheirCoresCountThemOnce) {
     }
   }
   EXPECT_GT(together.seconds(), 8 * apart.seconds());
+}
+
+TEST_F(HostLoadTest, ADomainsMemoryCostsMostOfItsTimeEvenIfNoneCrosses) {
+  const placement::Content content{.nonzero_bytes = 8e9};
+  HostLoad::Move move = domain(8);
+  move.nonzero_bytes = content.nonzero_bytes;
+  move.work = content.host_work(content.nonzero_bytes / 2);
+  const double sent = seconds(move, 20);
+  move.work = content.host_work(0);
+  const double shared = seconds(move, 20);
+  EXPECT_GT(shared, sent / 2);
+  move.staged_bytes = content.nonzero_bytes;
+  EXPECT_GT(seconds(move, 20), 1.2 * shared);
 }
 
 TEST_F(HostLoadTest, AGroupThatMovesOneByOneTakesTheSumOfItsMoves) {

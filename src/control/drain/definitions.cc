@@ -20,15 +20,26 @@ constexpr Duration kQuestionTimeout = 15s;
 constexpr Duration kMoveTimeout = 90s;
 constexpr Duration kSettleWait = 20s;
 
+bool runs_transient(const Records& records, const std::string& host, const std::string& uuid) {
+  return std::ranges::any_of(records.guests_of(host), [&](const std::string& name) {
+    const proto::GuestRecord& guest = *records.guest(name);
+    const proto::LibvirtDomain& domain = guest.definition().libvirt();
+    return guest.owner() == host && domain.uuid() == uuid && domain.is_transient();
+  });
+}
+
 // A definition that a host which stays has too is only a spare, and is not moved.
 std::vector<Domain> shut_off_domains(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  const auto is_drained = [&](const auto& host) { return cluster.records.covers(drain, host); };
   std::vector<Domain> domains;
   for (const std::string& host : cluster.records.hosts_in(drain)) {
     const Listing& listing = cluster.inventory.listing(host);
     for (const auto& [uuid, domain] : listing.domains) {
+      const auto keeps_it = [&](const std::string& owner) {
+        return !cluster.records.covers(drain, owner) &&
+               !runs_transient(cluster.records, owner, uuid);
+      };
       if (!listing.has_process_of(uuid) &&
-          std::ranges::all_of(cluster.inventory.owners_of(uuid), is_drained)) {
+          std::ranges::none_of(cluster.inventory.owners_of(uuid), keeps_it)) {
         domains.push_back({host, uuid, domain.name});
       }
     }
@@ -49,6 +60,8 @@ Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
   if (!cluster.records.has_libvirt(domain.host))
     throw Error(Error::kInvalid, "its host has no libvirt_uri in its configuration");
   for (const std::string& other : cluster.inventory.owners_of(domain.uuid)) {
+    if (runs_transient(cluster.records, other, domain.uuid))
+      throw Error(Error::kInvalid, "{} runs it with no definition; `virsh define` it there", other);
     if (other != domain.host)
       throw Error(Error::kConflict, "{} has a definition of it too; undefine one of them", other);
   }

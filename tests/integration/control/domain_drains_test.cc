@@ -51,6 +51,21 @@ TEST_F(DomainDrainsTest, ADryRunPlansNoTwoDomainsOfOneNameOntoOneHost) {
   });
 }
 
+TEST_F(DomainDrainsTest, TheOnlyDefinitionOfADomainThatRunsElsewhereIsNoSpare) {
+  test([&]() -> Task<> {
+    racks_->libvirt(kSource).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);
+    racks_->start_domain(kThird, "web", 1, kGuest).mutable_libvirt()->set_is_transient(true);
+    for (const auto* host : {&kSource, &kThird}) co_await look_at(*host);
+    co_await eventually([&] { return vm().host() == kThird; });
+    api::DrainRequest asked = request("r3", "r2");
+    asked.set_move_definitions(true);
+    const api::Drain done = co_await finish(co_await start(asked));
+    EXPECT_THAT(done.definitions(),
+                testing::ElementsAre(testing::Property(&api::Straggler::reason,
+                                                       testing::HasSubstr("no definition"))));
+  });
+}
+
 TEST_F(DomainDrainsTest, ADomainTakesARacksOnlyUncordonedHostButAnEmulatedGuestDoesNot) {
   test([&]() -> Task<> {
     for (const auto* host : {"r2-h01", "r2-h03"}) co_await cordon(host);

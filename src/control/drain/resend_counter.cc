@@ -66,6 +66,8 @@ bool may_have_lost_record(const GangHistory& gang, const std::string& rack) {
 // Only a failure allows a resend, and counting them takes a pass over the vaults.
 bool may_have_resent(const GangHistory& gang) {
   if (gang.record.gang().dedup() != proto::Gang::RACK) return false;
+  // A host can lose staged pages unseen: once the index is rebuilt, nobody asks it for them.
+  if (!gang.record.staging().entered().empty()) return true;
   const auto troubled = [&](const std::string& name) {
     const proto::MoveRecord& move = *gang.cluster.ledger.moves.find(name);
     return move.outcome() == proto::MoveRecord::ABORTED || !move.has_stats() ||

@@ -103,7 +103,7 @@ TEST_F(StagingTest, TheNextDrainAdoptsTheGangAndThePlacementUnderAnotherCoordina
     EXPECT_TRUE(ended.safe_to_switch_off());
     EXPECT_EQ(ended.staged().pages().wire_bytes(), 12);
     for (const auto& [name, host] : racks_->staged_on) EXPECT_EQ(guest(name).owner(), host);
-    EXPECT_EQ(racks_->tallies(), 1);  // the first coordinator may have seen a failure
+    EXPECT_EQ(racks_->tallies(), 1);
     EXPECT_EQ((co_await start(asked)).id(), staging.id());
   });
 }
@@ -117,6 +117,14 @@ TEST_F(StagingTest, TheCountOfResendsIsALowerBoundIfBothEndsHaveForgottenAPass) 
     for (const auto* host : {"r1-h01", "r2-h01", "r2-h02"}) co_await restart_daemon(host);
     co_await update(started, api::UpdateDrain::CANCEL);
     EXPECT_THAT((co_await finish(started)).uncounted_racks(), testing::ElementsAre("r2"));
+  });
+}
+
+TEST_F(StagingTest, AStagedDrainCountsItsResendsThoughNobodyHasSeenAFailure) {
+  test([&]() -> Task<> {
+    (*racks_->resends.mutable_resent())["a full disk"] = 1;
+    co_await stage(staging_of("r1", "r2"));
+    EXPECT_EQ((co_await drain("r1")).resent(), 1);
   });
 }
 

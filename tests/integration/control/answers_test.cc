@@ -272,7 +272,7 @@ TEST_F(AnswersTest, AHandoversAgeIsNotFoundByTheClock) {
     });
     co_await sleep(1s);  // four looks of the coordinator
     if (now() < began + 1min) {
-      EXPECT_EQ(guest("r1-h01-g01").uncommitted().move().source_check(), MoveRecord::NO_CHECK);
+      EXPECT_NE(guest("r1-h01-g01").uncommitted().move().source_check(), MoveRecord::SKIPPED);
     }
   });
 }

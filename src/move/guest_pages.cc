@@ -88,6 +88,7 @@ Task<> GuestSink::attach(std::shared_ptr<guest::LocalGuest> local_guest) {
   if (local_guest->pages() != table().size())
     throw Error(Error::kFailed, "its memory has another size here than at its source");
   guest_ = std::move(local_guest);
+  has_guest_ = true;
   return early_->pass_on(guest_, move::as_resident(guest_));
 }
 

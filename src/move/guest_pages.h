@@ -43,13 +43,17 @@ class GuestSink : public transfer::PageSink {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override;
 
-  bool has_failed() const override { return has_failed_ || (guest_ && !guest_->vmm().is_alive()); }
+  // Any thread.
+  bool has_failed() const override {
+    return has_failed_ || (has_guest_ && !guest_->vmm().is_alive());
+  }
 
  private:
   const std::string tenant_;
   const std::string isolated_tenant_;
   const std::shared_ptr<EarlyPages> early_;
   std::shared_ptr<guest::LocalGuest> guest_;
+  std::atomic<bool> has_guest_ = guest_ != nullptr;  // other threads may read guest_ once it is set
   mutable std::atomic<bool> has_failed_ = false;
 };
 

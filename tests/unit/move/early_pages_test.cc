@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "move/guest_pages.h"
 #include "support/inert_guest.h"
 #include "support/pages.h"
@@ -58,6 +60,12 @@ TEST_F(EarlyPagesTest, AreGoneWithAMoveThatHadNoGuest) {
   sink.reset();
   EXPECT_EQ(for_others->pin(), nullptr);
   EXPECT_THAT(wrong_pages(*for_others, zero_pages(kPages)), IsEmpty());
+}
+
+// Only ThreadSanitizer sees a race here, and it does so in either order.
+TEST_F(EarlyPagesTest, AnyThreadMayAskForFailureWhileTheGuestIsAttached) {
+  const std::jthread decoder([&] { EXPECT_FALSE(sink->has_failed()); });
+  result_of(sink->attach(instance));
 }
 
 TEST_F(EarlyPagesTest, GoToNoGuestOfAnotherSize) {

@@ -4,8 +4,8 @@ Staging, rolls that stage and the moving of definitions were new. Grants asked a
 every drain. A model that wrote none of this checked it on libvirt's domains, and reviewed the tests that changed with it. Their promises are groups M to O of
 [the list](../tests/checker/PROMISE-LIST.md).
 
-**No guest changed, ran twice or lost its definition, and no second was over the cap.** Two findings stay open: a cancelled staging does not count its resends,
-and a command at the source just after a definition's handover is lost, with an event.
+**No guest changed, ran twice or lost its definition, and no second was over the cap.** One finding stays open:
+a command at the source just after a definition's handover is lost, with an event.
 
 ## The method
 
@@ -54,9 +54,9 @@ Seven more labs ran chosen cases. Apart from the findings, all of these held:
 | finding | outcome |
 |---|---|
 | **`virsh undefine` during `--move-definitions` was undone in silence.** Of 24 commands that succeeded at the source in mid-move, 11 were lost. The 4 undefines among them had no event | a6397ec7 looks again before the handover, and reports a later undefine. With it, on an idle machine, 18 of 54 were lost, each with an event. That is a known issue |
-| **A staging that is cancelled never counts its resends.** After a holder lost power, 5,230 pages crossed twice. Its last report had 0 resent, and no `uncounted_racks`. By the code, so does one that expires | Open, with no test. Every adopted staging's count was exact |
+| **A staging that is cancelled never counts its resends.** After a holder lost power, 5,230 pages crossed twice. Its last report had 0 resent, and no `uncounted_racks`. By the code, so does one that expires | It now [counts them as a drain does](staging.md#counting-resends). Every adopted staging's count was exact |
 | A `staging_disk` of 25.2 MB took 29.6 MB, since a log allocates ahead | The document now says so |
-| With fewer than `copies` uncordoned hosts in the staged rack, the drain went to another, and used no staged page | The document now says so |
+| With fewer than `copies` uncordoned hosts in the staged rack, the drain went to another, and used no staged page | A domain now follows its pages. An emulated guest cannot, and is listed as not staged |
 
 One objection was the judge's own fault. A QEMU got the process id of an earlier one of its guest, so the judge took it for dead and blamed `vm list`.
 libvirt had it running throughout. The judge was mended, and the recorder now has process ids of its own.

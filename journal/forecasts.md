@@ -130,3 +130,18 @@ These were timed only together, on an idle machine of 32 cores. Each figure is o
 
 The one miss half way had no limit on a host's large moves, which is not what ships. The plan knows no quota, and expects too many bytes of guests that booted seconds ago.
 **A wrong guess** was that their compression trials were only too old. Trying again every 2 s while a guest boots ("Forecast by the cores, tails and costs that are measured", `cc62adb8`) gave 9.7 s in place of 10.1, and was removed.
+
+## Pages that do not cross
+
+**Problem.** The plan said 4.1 s for a staged drain of `domains` that took 12.9 to 14.9. Each end was charged 8.3 core seconds for each GB sent, and only 1.25 for each GB in use.
+One unstaged scenario had fixed the sum of those two, and nothing their ratio. [The profile](cpu-for-each-byte.md) shows that most work goes by the memory: copies, hashes, QEMU's stream and first touch.
+
+A domain's ends are now charged 3.5 core seconds for each GB sent, and 3.5 for each GB in use. Its destination pays 4 more for each staged GB, which it must read, decrypt and decompress.
+Emulated guests keep their costs, apart from that last one. These figures were fitted by hand to the earlier runs on an idle machine of 32 cores, and to [the profile of a staged drain](staging.md#the-roofline).
+
+| `domains` | took, s | the old plan | the new, by arithmetic |
+|---|---|---|---|
+| unstaged, 20 Gbps | 12.4, 12.2, 12.4 | 12.0 | 12.0 |
+| staged, 1 Gbps | 14.5, 14.9, 12.9 | 4.1 | 13.1; 8.9 without the cost of staged pages |
+
+Both rows were used for the fit, and so do not test it. The plan still knows no disk's speed.

@@ -59,7 +59,7 @@ Seeds 1001 to 1003, at `21090be6`, with libvirt 11.3, on an otherwise idle virtu
 | staged | 23.0, 27.1, 22.5 | 10.9 | 14.5, 14.9, 12.9 | 0.63, 0.64, 0.62 | 192, 193, 171 | 272, 285, 221 | 688, 717, 657 |
 | unstaged, one run | | | 90.7 | 11.08 | 71 | 119 | 398 |
 
-That is a sixth of the time, for 1.04 times the bytes and 1.7 times the CPU. **Pauses are over twice as long**, as in any drain that fills the cores. The plan said 4.1 s.
+That is a sixth of the time, for 1.04 times the bytes and 1.7 times the CPU. **Pauses are over twice as long**, as in any drain that fills the cores. The plan said 4.1 s, and has [been refitted](forecasts.md#pages-that-do-not-cross).
 
 `bench/libvirt/fleet.toml` at 500 Mbps was to take half of its unstaged time. **That is not shown.** One run took 4.1 s, 20 s after its staging, and sent 52 MB. Another, on a disturbed machine, had an abort and took 5.7 s.
 The unstaged floor is 7.3 s, and no unstaged run was made beside them. What is left is mostly each move's fixed cost: zstd, hashing and decryption took under 5% of the machine.
@@ -83,6 +83,14 @@ Nearly all of the growth is the database's: 4.6 MB after a minute, and 13.1 afte
 `--staging` ran about 6,000 seeds. One, with `--domains`, reported 9 resends of 25, and did not say that its count might be low. Every host of the destination rack had been out, and
 a pass's source lost power after the drain had adopted the staging. The coordinator knew only of sources that had failed before that.
 It now calls such a count exact only if those sources have stayed up, and have named a pass for each guest.
+
+## Counting resends
+
+A staging that was cancelled or expired reported 0 resends. It now counts them with the drain's code, before its hosts erase their records. So it can take 30 s longer to end if one of its racks is off.
+
+**A wrong guess: that somebody sees every loss of staged pages.** A drain counted only after a failure had been seen. Once the simulator also cancelled stagings, one seed of 200 reported 0 resends of 1.
+A full disk had erased a host's pages, and a page crossed again without any move hearing of that. An index that is rebuilt, as when a host turns slow, no longer sends anybody to that host.
+So a gang that has staged anything now always counts. What that adds to a large staged drain has not been timed alone.
 
 ## Not done
 

@@ -33,7 +33,7 @@ Two calls from the source would not do: between them the destination drops the g
 After `--return` every domain ran at home, with its autostart. The audit passed across both rolls, and no staged page was left.
 
 With `--return`, staging sent up to twice the 55 MB of an unstaged drain. It took 6, 5 and 3 guests for drains of 3:
-the next rack holds the visitors from the rack that is off, and they go home before it is drained. That is still so.
+the next rack holds the visitors from the rack that is off, and they go home before it is drained. They are now left out.
 
 ## What held
 
@@ -49,11 +49,14 @@ the next rack holds the visitors from the rack that is off, and they go home bef
 
 A wrong guess: that domains of one name could swap their variables, whose file goes by the name. None of six did.
 
-## Still open
+## Mended later
 
-- The dry run of `--move-definitions` plans domains of one name onto one host. The drain spreads them, or leaves one with the reason.
-- After a repeat with another `--to`, the dry run counts no pages in the earlier rack: it foretold 46 MB where 18 crossed.
-- A drain of a rack that holds another staging's pages does not warn of that. The staging is still listed as staged; only its drain's dry run says 0%.
-- A domain needs a destination rack with two uncordoned hosts, although it has no replicas.
+| what was wrong | remedy | not chosen |
+|---|---|---|
+| A staging was listed as staged although the rack with its pages had been drained | Each answer works out which guests could still reach their pages | Storing that: pages outlast a reboot, and count again after an uncordon. Staging again unasked: it would use uplinks in somebody's window |
+| `roll --return` staged visitors | The plan leaves out the guests that the roll's unfinished racks have sent away | A list in the record, which the moves' records already give |
+| After a repeat with another `--to`, the dry run foretold 46 MB where 18 crossed | A guest that cannot go to its staged rack is looked for in the staging's others | Asking every rack about every guest, which would delay each staged drain |
+| The dry run of `--move-definitions` planned domains of one name onto one host | It keeps the names that it has planned, with those of running domains | |
+| A domain needed a rack with two uncordoned hosts | One will do, if it would otherwise be refused or its pages are staged there | Always allowing that: the second host mirrors the record from which resends are counted |
 
 Not tried: `virsh migrate` of a staged guest, `staging_disk`, a TPM, and libvirt 11.3.

@@ -24,7 +24,7 @@ from peer import Peer, Refusal
 if "IN_OWN_NETWORK" not in os.environ:
     os.execvpe(
         "unshare",
-        ["unshare", "--net", "--mount", sys.executable, "-u", *sys.argv],
+        ["unshare", "--net", "--mount", *sys.orig_argv],
         os.environ | {"IN_OWN_NETWORK": "1"},
     )
 

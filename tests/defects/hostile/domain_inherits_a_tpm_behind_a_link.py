@@ -4,9 +4,8 @@ the UUID of one that has left must not find that one's state.
 
 import shutil
 import sys
-import tempfile
-from pathlib import Path
 
+from common import new_folder
 from domains import Fleet
 from harness import Lab
 
@@ -29,12 +28,11 @@ def case(lab):
 
 
 def main():
-    lab = Lab(Path(tempfile.mkdtemp(prefix="gangway-defect-", dir="/var/tmp")))
+    lab = Lab(new_folder())
     try:
         return case(lab)
     finally:
         lab.down()
-        shutil.rmtree(lab.folder, ignore_errors=True)
 
 
 try:

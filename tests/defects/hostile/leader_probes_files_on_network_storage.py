@@ -2,11 +2,9 @@
 neighbour has. This asks in the coordinator's name, which the leader relays.
 """
 
-import shutil
 import sys
-import tempfile
-from pathlib import Path
 
+from common import new_folder
 from domains import Fleet
 from harness import Lab
 from test_hostile_claims import peer_in, signed_for, take_for_nfs
@@ -37,12 +35,11 @@ def case(lab):
 
 
 def main():
-    lab = Lab(Path(tempfile.mkdtemp(prefix="gangway-defect-", dir="/var/tmp")))
+    lab = Lab(new_folder())
     try:
         return case(lab)
     finally:
         lab.down()
-        shutil.rmtree(lab.folder, ignore_errors=True)
 
 
 try:

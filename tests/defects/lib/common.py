@@ -1,5 +1,6 @@
 """What all the scripts share. See ../README.md."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -14,17 +15,29 @@ from harness import BIN, Lab, execute, wait_for
 TREE = Path(__file__).resolve().parents[3]
 
 
+def new_folder():
+    """It is removed when the script ends, unless KEEP is set by then."""
+    scratch = os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
+    folder = Path(tempfile.mkdtemp(prefix="gangway-defect-", dir=scratch))
+
+    @atexit.register
+    def remove():
+        if os.environ.get("KEEP"):
+            print(f"the logs are in {folder}")
+        else:
+            shutil.rmtree(folder, ignore_errors=True)
+
+    return folder
+
+
 @contextlib.contextmanager
 def lab_up(document, *options):
-    scratch = os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
-    lab = Lab(Path(tempfile.mkdtemp(prefix="gangway-defect-", dir=scratch)))
+    lab = Lab(new_folder())
     try:
         execute("gangway-lab", "up", lab.write(document), "--dir", lab.layout.root, *options)
         yield lab
     finally:
         lab.down()
-        if not os.environ.get("KEEP"):
-            shutil.rmtree(lab.folder, ignore_errors=True)
 
 
 def ask(lab, *arguments):

@@ -7,13 +7,12 @@ import shutil
 import struct
 import subprocess
 import sys
-import tempfile
 import time
 import tomllib
 import traceback
 from pathlib import Path
 
-from common import attempt, json_in
+from common import attempt, json_in, new_folder
 from gangway_lab import processes, tables
 from harness import BIN, execute
 
@@ -140,11 +139,7 @@ class Site:
     """Control hosts on loopback addresses of their own, in any number. The lab always has three."""
 
     def __init__(self):
-        self.folder = Path(
-            tempfile.mkdtemp(
-                prefix="gangway-defect-", dir=os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
-            )
-        )
+        self.folder = new_folder()
         self.pki, self.running = self.folder / "pki", {}
         self.net = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
         self.ip = {f"control-{n}": f"{self.net}.{n}" for n in range(1, 6)}
@@ -157,9 +152,6 @@ class Site:
     def __exit__(self, *_):
         for name in list(self.running):
             self.stop(name)
-        if not os.environ.get("KEEP"):
-            time.sleep(0.5)
-            shutil.rmtree(self.folder, ignore_errors=True)
 
     def tls(self, name):
         return {
@@ -219,8 +211,10 @@ class Site:
 
     def stop(self, name):
         for process in self.running.pop(name, []):
-            process.kill()  # a supervisor's etcd dies with it
+            etcds = list(processes.descendants(process.pid))
+            process.kill()  # a supervisor's etcd dies with it, but a little later
             process.wait()
+            processes.kill(etcds)
 
     def gangway(self, *arguments, timeout="20s"):
         file = self.folder / "client.toml"

@@ -4,19 +4,15 @@ system.
 
 import contextlib
 import json
-import os
 import re
-import shutil
 import subprocess
 import sys
-import tempfile
 import time
 import tomllib
 import traceback
-from pathlib import Path
 
 import libvirt
-from common import ask, attempt, json_in, notes_on
+from common import ask, attempt, json_in, new_folder, notes_on
 from domains import Fleet
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
@@ -37,13 +33,7 @@ MIGRATE = (
 
 def run(case, hosts=(1, 2), **options):
     """`case(lab, fleet)` returns whether the defect showed, and a verdict."""
-    lab = Lab(
-        Path(
-            tempfile.mkdtemp(
-                prefix="gangway-defect-", dir=os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
-            )
-        )
-    )
+    lab = Lab(new_folder())
     try:
         shown, verdict = case(lab, Fleet(lab, hosts=hosts, **options))
         status, verdict = int(bool(shown)), ("DEFECT: " if shown else "RIGHT: ") + verdict
@@ -55,8 +45,6 @@ def run(case, hosts=(1, 2), **options):
     finally:
         with contextlib.suppress(Exception):
             lab.down()
-        if not os.environ.get("KEEP"):
-            shutil.rmtree(lab.folder, ignore_errors=True)
     print(verdict)
     sys.exit(status)
 

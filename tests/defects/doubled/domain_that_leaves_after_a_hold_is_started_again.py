@@ -9,7 +9,7 @@ With `control`, the daemon dies with no move open."""
 import sys
 
 from harness import wait_for
-from small import A, B, MIGRATE, held_at, run, soon, start_drain, with_breakpoints
+from small import A, B, MIGRATE, kill_source_in_the_pause, run, soon, with_breakpoints
 from virt import move_files
 
 
@@ -21,12 +21,8 @@ def case(lab, fleet):
     if "control" in sys.argv:
         lab.command("strike", "kill", A)
     else:
-        with held_at(lab, "web", "paused") as arrive:
-            start_drain(lab, "r01", "--detach")
-            arrive()
-            lab.command("strike", "kill", A)
-        lab.gangway("drains", "cancel")
-        wait_for(lambda: states() == {A: "running"} and domain.jobInfo()[0] == 0)
+        kill_source_in_the_pause(lab, fleet, "web", "r01")
+        assert A in move_files(lab)
         lab.gangway("uncordon", "r01")
     if "stop" in sys.argv:
         domain.destroy()

@@ -111,6 +111,10 @@ def has_ended_its_moves(lab, source=A):
 def await_end_of_abort(lab, fleet, name):
     """Until the domain runs at its source alone, and nothing stands in the way of a `virsh migrate`."""
     wait_for(lambda: has_ended_its_moves(lab))
+    await_running_alone(fleet, name)
+
+
+def await_running_alone(fleet, name):
     states = lambda: {host: copy.state for host, copy in fleet.copies(name).items()}
     wait_for(lambda: states() == {A: "running"})
     wait_for(lambda: has_no_job(fleet.domain(A, name)))
@@ -143,6 +147,20 @@ def held_at(lab, name, moment):
         yield lambda: wait_for(lambda: breakpoints.caught_on(name, moment))
     finally:
         breakpoints.release(name, moment, None)
+
+
+def kill_source_in_the_pause(lab, fleet, name, *arguments, target=A):
+    """Starts a drain, kills the daemon once the guest has stopped, and cancels the drain. Returns when
+    libvirt has resumed the domain. It does so only if QEMU's stream was cut short, and at the breakpoint
+    "paused" that may be complete."""
+    with held_at(lab, name, "stopping") as arrive:
+        no_quiet_stop = "--verify", "full"
+        fleet.drain(*arguments, *no_quiet_stop, "--detach")
+        arrive()
+        lab.command("strike", "kill", target)
+    assert notes_on(lab, A, "hold")
+    lab.gangway("drains", "cancel")
+    await_running_alone(fleet, name)
 
 
 def arriving_qemu(lab, name, source=A):

@@ -2,25 +2,16 @@
 an administrator suspends the domain. The next daemon resumes it.
 """
 
-import time
-
-import libvirt
-from common import ask, attempt
+from common import ask
 from harness import wait_for
-from small import A, A2, held_at, run, soon, start_drain, with_breakpoints
+from small import A, A2, kill_source_in_the_pause, run, soon, with_breakpoints
 
 
 def case(lab, fleet):
     with_breakpoints(lab, "web")
     domain, control = fleet.start(A, "web"), fleet.start(A2, "control")
     fleet.wait_until_listed({"web": A, "control": A2})
-    with held_at(lab, "web", "paused") as arrive:
-        start_drain(lab, A, "--to", "r02")
-        arrive()
-        lab.command("strike", "kill", "r01")
-    wait_for(lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING)
-    attempt(lab, "drains", "cancel", timeout=30)
-    time.sleep(3)
+    kill_source_in_the_pause(lab, fleet, "web", A, "--to", "r02", target="r01")
     domain.suspend(), control.suspend()
     print("after virsh suspend:", fleet.copies("web"), fleet.copies("control"))
     lab.command("undo", "kill")

@@ -12,7 +12,7 @@ import libvirt
 from common import notes_on
 from disk_jobs import disk_xml, overlay_on, pivot, works, writer_image
 from harness import wait_for
-from small import A, held_at, logged, run, soon, start_drain, with_breakpoints
+from small import A, kill_source_in_the_pause, logged, run, soon, with_breakpoints
 
 
 def case(lab, fleet):
@@ -26,12 +26,8 @@ def case(lab, fleet):
     if "control" in sys.argv:
         lab.command("strike", "kill", A)
     else:
-        with held_at(lab, "db", "paused") as arrive:
-            start_drain(lab, "r01", "--detach")
-            arrive()
-            lab.command("strike", "kill", A)
-        lab.gangway("drains", "cancel")
-        wait_for(lambda: states() == {A: "running"} and domain.jobInfo()[0] == 0)
+        kill_source_in_the_pause(lab, fleet, "db", "r01")
+        assert notes_on(lab, A, "images")
     domain.blockCommit("vda", None, None, 0, libvirt.VIR_DOMAIN_BLOCK_COMMIT_ACTIVE)
     pivot(domain)
     overlay.unlink()

@@ -11,6 +11,7 @@ from harness import needs_root
 
 HERE = Path(__file__).parent
 SECONDS = 900
+SECONDS_OF_A_KNOWN_ISSUE = 300  # one that hangs must not use up CI's time
 
 
 def as_case(script):
@@ -34,7 +35,8 @@ SCRIPTS = [script for script in sorted(HERE.glob("*/*.py")) if script.parent.nam
 
 
 @pytest.mark.parametrize("script", map(as_case, SCRIPTS))
-def test_defect_is_gone(script, tmp_path):
+def test_defect_is_gone(script, tmp_path, request):
+    is_open = request.node.get_closest_marker("known_issue")
     log = tmp_path / "log"
     # A pipe would stay open for as long as any process of the script's lab lives.
     with log.open("w") as out:
@@ -47,7 +49,7 @@ def test_defect_is_gone(script, tmp_path):
             stderr=out,
         )
     try:
-        child.wait(SECONDS)
+        child.wait(SECONDS_OF_A_KNOWN_ISSUE if is_open else SECONDS)
     except subprocess.TimeoutExpired:
         child.send_signal(signal.SIGINT)  # so that it takes its lab down
         try:

@@ -20,7 +20,7 @@ def case(lab, fleet):
     assert works(domain)
     (qemu,) = qemu_processes(lab, "web")
     resource.prlimit(qemu, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))  # writes fail
-    wait_for(lambda: lab.vms()["web"]["state"] == "paused", 60)
+    wait_for(lambda: lab.vms()["web"]["state"] == "paused")
     print("before:", lab.vms()["web"]["note"])
     if "control" not in sys.argv:
         print("the drain:", drain(lab, "r01"))

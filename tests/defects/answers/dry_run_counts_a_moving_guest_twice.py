@@ -18,7 +18,7 @@ def case():
     room = "12MiB" if WITH_TRIGGER else "24MiB"
     guests = vms(count=12, memory="2MiB", **STILL)
     with lab_up(scenario(guests, hosts=(3, 2), host_memory=room)) as lab:
-        lab.gangway("drain", "r01", "--cap", "8Mbps", "--max-pause", "60s", "--detach")
+        lab.gangway("drain", "r01", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
         wait_for(lambda: sum(bool(vm["destination"]) for vm in lab.vms().values()) >= 4)
         command = ["drain", "r01", "--deadline", "5s"]
         text = attempt(lab, *command, "--dry-run", "--json")[1]

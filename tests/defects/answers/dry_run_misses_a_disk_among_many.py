@@ -32,7 +32,7 @@ def case(lab, fleet):
         found.update({move["guest"]: move["refused"] for move in moves if move.get("refused")})
         return not any("has not said" in reason for reason in found.values())
 
-    wait_for(is_answered, 60)
+    wait_for(is_answered)
     is_foretold = list(found) == ["taken"] and "domain neighbour" in found["taken"]
     return not is_foretold, f"the dry run refuses {found}"
 

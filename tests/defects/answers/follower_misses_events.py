@@ -33,6 +33,7 @@ def client(lab):
             text = reply.read()
             if reply.status == 200:
                 return json.loads(text)
+            links[0].close()  # or the server would, while it is idle
             links.append(links.pop(0))
         raise AssertionError(text)
 

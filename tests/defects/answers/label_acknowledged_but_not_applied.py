@@ -24,7 +24,7 @@ def main():
         hosts = Hosts(lab)
         for name in ("stays", "leaves"):
             hosts.connection(OLD).defineXML(xml(name)).create()
-        wait_for(lambda: time.sleep(0.3) or len(lab.vms()) == 2, 60)
+        wait_for(lambda: time.sleep(0.3) or len(lab.vms()) == 2)
         virsh = lambda host, *words: subprocess.run(
             ["virsh", "-c", hosts.uris[host], *words], check=True, capture_output=True, text=True
         ).stdout

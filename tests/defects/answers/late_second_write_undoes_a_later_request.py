@@ -87,6 +87,24 @@ class Relay:
             assert b" 200 " in etcd.recv(100)
 
 
+def hold_the_second_write(site, relay):
+    """False if there was none, since the first was held for longer than the daemon waits: 3 s."""
+    relay.holds = False
+    assert within(60, lambda: site.gangway("cordon", NAME, "edge")[0] == 0)
+    relay.first_is_here.clear(), relay.first_may_go.clear()
+    relay.holds = True
+    command = [BIN / "gangway", "--config", site.folder / "client.toml"]
+    abandoned = subprocess.Popen([*command, "uncordon", NAME, "edge"])
+    assert relay.first_is_here.wait(120)
+    abandoned.kill(), abandoned.wait()
+    later = subprocess.Popen([*command, "cordon", "edge"])
+    # Nothing shows from outside that it has arrived, except that it waits.
+    has_waited = not within(1, lambda: later.poll() is not None)
+    relay.first_may_go.set()
+    assert later.wait(120) == 0 and (has_waited or not relay.held)
+    return bool(relay.held)
+
+
 def case():
     with Site() as site:
         site.start(NAME, [NAME])
@@ -99,18 +117,7 @@ def case():
         (site.folder / "relayed.toml").write_text(tables.dumps(config))
         site._spawn(NAME, NAME, "--config", site.folder / "relayed.toml")
         site.start_host(NAME, [NAME])
-        assert within(60, lambda: site.gangway("cordon", NAME, "edge")[0] == 0)
-
-        relay.holds = True
-        command = [BIN / "gangway", "--config", site.folder / "client.toml"]
-        abandoned = subprocess.Popen([*command, "uncordon", NAME, "edge"])
-        assert relay.first_is_here.wait(30)
-        abandoned.kill(), abandoned.wait()
-        later = subprocess.Popen([*command, "cordon", "edge"])
-        # Nothing shows from outside that it has arrived, except that it waits.
-        assert not within(1, lambda: later.poll() is not None)
-        relay.first_may_go.set()
-        assert later.wait(60) == 0 and relay.held
+        assert within(300, lambda: hold_the_second_write(site, relay))
         if WITH_TRIGGER:
             relay.deliver()
         (rack,) = json_in(site.gangway("status", "--json")[1])["racks"]

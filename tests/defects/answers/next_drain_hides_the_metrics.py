@@ -20,8 +20,8 @@ def scrape(lab):
     tls = config["tls"]
     command = ["curl", "-sSk", "--noproxy", "*", "--cert", tls["certificate"], "--key", tls["key"]]
     command += [f"https://{address}/metrics" for address in config["api"]]
-    text = subprocess.check_output(command, text=True)
-    assert "gangway_coordinator 1" in text
+    read = lambda: subprocess.check_output(command, text=True)
+    text = wait_for(lambda: "gangway_coordinator 1" in (each := read()) and each)
     return sum(map(int, re.findall(r"^gangway_drain_pauses_over_limit_total\S* (\d+)", text, re.M)))
 
 

@@ -24,7 +24,7 @@ def case(lab, fleet):
         pivot(domain)
     publish_label(lab, "db", "after")
     assert works(domain)
-    wait_for(lambda: domain.vcpus()[0][0][2] > 2e9)  # nanoseconds that it has run here
+    wait_for(lambda: domain.vcpus()[0][0][2] > 2e9, 600)  # nanoseconds that it has run here
     domain.suspend()
     status, said = drain(lab, "r02")
     return status != 0, said

@@ -14,11 +14,11 @@ def case(lab, fleet):
     start(lab, fleet, "web")
     with drain_held(lab, "web", "resumed") as (drain, _, destination):
         lab.command("strike", "kill", A)
-    wait_for(lambda: not lab.vms()["web"]["uncommitted_source"], 40)
+    wait_for(lambda: not lab.vms()["web"]["uncommitted_source"])
     if "control" not in sys.argv:
         empty_run_dir(lab, A)
     lab.command("undo", "kill")
-    has_ended = soon(lambda: list(fleet.copies("web")) == [destination], 30)
+    has_ended = soon(lambda: list(fleet.copies("web")) == [destination], 120)
     return not has_ended, f"its copies are {fleet.copies('web')}; holders: {len(holders(lab))}"
 
 

@@ -15,7 +15,8 @@ from ops import CONTROL, WITH_TRIGGER, judge, last_line
 
 
 def case():
-    with lab_up(scenario(vms(count=2, memory="4MiB"), hosts=(1, 3))) as lab:
+    # No host has room for both guests, so one of them is not on the leader.
+    with lab_up(scenario(vms(count=2, memory="4MiB"), hosts=(2, 3), host_memory="6MiB")) as lab:
         lab.gangway("drain", "r01", "--max-pause", "60s")
         leaders = {rack["leader"] for rack in ask(lab, "rack", "list")}
         guest = next(each for each in lab.vms().values() if each["host"] not in leaders)
@@ -35,7 +36,7 @@ def case():
         assert str(lab.folder).encode() in open(f"/proc/{pid}/cmdline", "rb").read()
         os.kill(pid, signal.SIGKILL)
         if drop:
-            wait_for(lambda: lab.vms()[name]["state"] == "stopped", 60)
+            wait_for(lambda: lab.vms()[name]["state"] == "stopped")
         print("listed:", {key: lab.vms()[name][key] for key in ("state", "note", "image_hosts")})
         if WITH_TRIGGER:
             which = [name] if "named" in sys.argv else ["--older-than", "1ms"]

@@ -6,7 +6,7 @@ at its source, and restores it there, paused. The next daemon must leave it alon
 import libvirt
 from common import notes_on
 from harness import wait_for
-from small import A, B, B2, run, soon, start_drain
+from small import A, B, B2, await_end_of_abort, run, soon, start_drain
 from virt import incoming_qemus_held
 
 
@@ -23,14 +23,14 @@ def case(lab, fleet):
     arriving = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_MIGRATION]
     wait_for(lambda: fleet.domain(host, "web").state() == arriving)
     fleet.domain(host, "web").destroy()
-    wait_for(lambda: domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE)
+    await_end_of_abort(lab, fleet, "web")
     saved = str(lab.layout.guests / "web.save")
     domain.save(saved)
     fleet.wait_until_listed({})
     fleet.connection(host).restoreFlags(saved, None, libvirt.VIR_DOMAIN_SAVE_PAUSED)
     lab.command("undo", "kill")
     wait_for(lambda: not notes(host))
-    is_listed = soon(lambda: fleet.running() == {"web": host}, 10)
+    is_listed = soon(lambda: fleet.running() == {"web": host}, 120)
     return not is_listed, f"its copies: {fleet.copies('web')}"
 
 

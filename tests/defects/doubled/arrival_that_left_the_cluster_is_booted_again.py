@@ -16,7 +16,7 @@ from test_held_copies import empty_run_dir
 def case(lab, fleet):
     outside = "r02-h03"  # it leaves the cluster, and keeps its libvirt
     lab.command("strike", "pause", outside)
-    wait_for(lambda: attempt(lab, "host", "forget", outside)[0] == 0, 40)
+    wait_for(lambda: attempt(lab, "host", "forget", outside)[0] == 0)
     with_breakpoints(lab, "web")
     fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})

@@ -6,6 +6,7 @@ import contextlib
 import subprocess
 import sys
 import time
+import traceback
 
 from common import lab_up
 from harness import BIN, scenario, vms
@@ -27,7 +28,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

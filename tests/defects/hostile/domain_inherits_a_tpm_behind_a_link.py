@@ -4,6 +4,7 @@ the UUID of one that has left must not find that one's state.
 
 import shutil
 import sys
+import traceback
 
 from common import new_folder
 from domains import Fleet
@@ -37,7 +38,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

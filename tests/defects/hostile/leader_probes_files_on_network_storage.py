@@ -3,6 +3,7 @@ neighbour has. This asks in the coordinator's name, which the leader relays.
 """
 
 import sys
+import traceback
 
 from common import new_folder
 from domains import Fleet
@@ -44,7 +45,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

@@ -7,6 +7,7 @@ With the argument `control`, the second host must guess the fingerprints.
 import random
 import socket
 import sys
+import traceback
 
 from common import ask, lab_up
 from harness import scenario, vms, wait_for
@@ -60,7 +61,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

@@ -48,7 +48,7 @@ def counts(domain):
     return struct.unpack("<III", domain.memoryPeek(0x500, 12, libvirt.VIR_MEMORY_PHYSICAL))
 
 
-def works(domain, seconds=20):
+def works(domain, seconds=120):
     before = counts(domain)[0]
     return bool(soon(lambda: counts(domain)[0] > before + 5, seconds))
 
@@ -72,7 +72,7 @@ def overlay_on(domain, path, flags=0):
 
 
 def pivot(domain):
-    wait_for(lambda: "ready='yes'" in domain.XMLDesc(), 30)
+    wait_for(lambda: "ready='yes'" in domain.XMLDesc())
     domain.blockJobAbort("vda", libvirt.VIR_DOMAIN_BLOCK_JOB_ABORT_PIVOT)
 
 

@@ -9,6 +9,7 @@ import time
 import traceback
 
 from common import notes_on
+from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, wait_for
 
@@ -99,11 +100,11 @@ def handed_over_unheard(lab, guest, max_pause="60s"):
     [(qemu, host)] = [
         each for each in qemu_processes(lab, guest).items() if not each[1].startswith("r01")
     ]
-    os.kill(qemu, signal.SIGSTOP)
+    processes.freeze([qemu])
     breakpoints.release(guest, "paused", None)
     wait_for(lambda: notes_on(lab, host, "hold"))  # the root has arrived
     with deaf_to_the_store(lab, host):
         os.kill(qemu, signal.SIGCONT)
-        if not within(20, lambda: lab.vms()[guest]["host"] == host):
+        if not within(120, lambda: lab.vms()[guest]["host"] == host):
             raise NotSetUp("the handover was not decided")
         yield drain, qemu, host

@@ -15,8 +15,8 @@ from ops import WITH_TRIGGER
 def with_lost_reply(lab, has_taken_effect, *arguments):
     """Until the request has taken effect, connections carry only the handshake and the request. They then break."""
     text = lab.layout.client_config.read_text()
-    address = tomllib.loads(text)["api"][int(ask(lab, "status")["coordinator"][-1]) - 1]
-    host, port = address.split(":")
+    address = lambda: tomllib.loads(text)["api"][int(ask(lab, "status")["coordinator"][-1]) - 1]
+    coordinators = [address()]
     listener = socket.create_server(("127.0.0.1", 0))
     is_lost, muted = threading.Event(), []
 
@@ -28,6 +28,8 @@ def with_lost_reply(lab, has_taken_effect, *arguments):
                     sink.sendall(data)
 
     def relay(client):
+        host, port = coordinators[-1].split(":")
+        start(lambda: coordinators.append(address()))  # for the next try, if another was elected
         server, has_asked = socket.create_connection((host, int(port))), threading.Event()
         muted.append(client)
         is_open = (lambda: True) if is_lost.is_set() else (lambda: not has_asked.is_set())
@@ -41,7 +43,7 @@ def with_lost_reply(lab, has_taken_effect, *arguments):
 
     start = lambda work, *more: threading.Thread(target=work, args=more, daemon=True).start()
     start(serve)
-    relayed = f"127.0.0.1:{listener.getsockname()[1]}" if WITH_TRIGGER else address
+    relayed = f"127.0.0.1:{listener.getsockname()[1]}" if WITH_TRIGGER else address()
     config = lab.folder / "relayed.toml"
     config.write_text(f"api = {json.dumps([relayed])}\n" + text.partition("\n")[2])
     command = subprocess.Popen(

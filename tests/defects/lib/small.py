@@ -187,7 +187,10 @@ def reconfigure(lab, hosts, change):
         change(config)
         file.write_text(tables.dumps(config))
         lab.command("strike", "kill", host)
+    starts = lambda host: lab.layout.host(host).log.read_text().count("ready, with")
+    before = {host: starts(host) for host in hosts if host not in CONTROL}
     lab.command("undo", "kill")
+    wait_for(lambda: all(starts(host) > count for host, count in before.items()))
     wait_for(
         lambda: attempt(lab, "host", "list", "--json")[0] == 0
         and all(h["live"] for h in ask(lab, "host", "list"))
@@ -200,20 +203,21 @@ def in_last_rounds(lab, fleet, name, *arguments):
     A large guest is in that phase for many seconds. It needs with_breakpoints(), and patient() first.
     """
     domain = fleet.domain(A, name)
+
+    def has_begun_its_stream():  # libvirt may fail to describe the quiet stop's job as that ends
+        with contextlib.suppress(libvirt.libvirtError):
+            return domain.jobStats().get("memory_processed")
+
     with held_at(lab, name, "stopping") as arrive:
         process = start_drain(lab, *arguments)
         arrive()
         lab.command("strike", "pause", arriving_qemu(lab, name)[1])
     try:
-        wait_for(
-            lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
-            and domain.jobInfo()[0] != libvirt.VIR_DOMAIN_JOB_NONE
-        )
-        time.sleep(0.5)
+        wait_for(has_begun_its_stream)
         yield process
     finally:
         lab.command("undo", "pause")
 
 
 def patient(lab, fleet):
-    reconfigure(lab, [*fleet.uris, *CONTROL], lambda config: config.update(failure_timeout="20s"))
+    reconfigure(lab, [*fleet.uris, *CONTROL], lambda config: config.update(failure_timeout="60s"))

@@ -49,4 +49,4 @@ def all_live(lab, count):
         status, text = attempt(lab, "host", "list", "--json")
         return status == 0 and sum(host["live"] for host in json_in(text)) == count
 
-    wait_for(live, 60)
+    wait_for(live)

@@ -26,7 +26,7 @@ def main():
         wait_for(lambda: breakpoints.caught_on(GUEST, "stopping"))
         lab.command("strike", "kill-libvirtd", SOURCE)
         breakpoints.release(GUEST, "stopping", None)
-        wait_for(lambda: "aborted" in log.read_text(), 60)
+        wait_for(lambda: "aborted" in log.read_text())
         if "control" in sys.argv:
             lab.gangway("drains", "pause")
         lab.command("undo", "kill-libvirtd")

@@ -13,6 +13,7 @@ import sys
 
 import libvirt
 from common import notes_on
+from gangway_lab import processes
 from harness import wait_for
 from small import (
     A,
@@ -50,18 +51,18 @@ def case(lab, fleet):
             drain = start_drain(lab, "r01")
             arrive()
             lab.command("strike", "pause", arriving_qemu(lab, "db")[1])  # so no pause can begin
-            os.kill(daemon, signal.SIGSTOP)
+            processes.freeze([daemon])
         wait_for(lambda: "<domstatus state='paused'" in status.read_text())
         wait_for(lambda: domain.controlInfo()[0] == libvirt.VIR_DOMAIN_CONTROL_OK)
-        os.kill(qemu, signal.SIGSTOP)  # Confirm, which ends the quiet stop, then waits for QEMU
+        processes.freeze([qemu])  # Confirm, which ends the quiet stop, then waits for QEMU
         os.kill(daemon, signal.SIGCONT)
-        wait_for(lambda: domain.controlInfo()[0] != libvirt.VIR_DOMAIN_CONTROL_OK, 10)
-        os.kill(daemon, signal.SIGSTOP)
+        wait_for(lambda: domain.controlInfo()[0] != libvirt.VIR_DOMAIN_CONTROL_OK)
+        processes.freeze([daemon])
         os.kill(qemu, signal.SIGCONT)
-        wait_for(lambda: runs() and has_no_job(domain), 10)
+        wait_for(lambda: runs() and has_no_job(domain))
         if "control" in sys.argv:
             os.kill(daemon, signal.SIGCONT)
-            wait_for(lambda: not notes_on(lab, A, "hold"), 10)
+            wait_for(lambda: not notes_on(lab, A, "hold"))
         domain.suspend()
         assert domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED
         os.kill(daemon, signal.SIGCONT)

@@ -12,6 +12,7 @@ import signal
 import sys
 
 import libvirt
+from gangway_lab import processes
 from small import A, end_of, patient, run, start_drain
 from harness import wait_for
 from virt import qemu_processes
@@ -35,7 +36,7 @@ def case(lab, fleet):
         print("copies then:", qemu_processes(lab, "db"))
     else:
         (qemu,) = qemu_processes(lab, "db")
-        os.kill(qemu, signal.SIGSTOP)  # Begin asks QEMU whether it can be migrated
+        processes.freeze([qemu])  # Begin asks QEMU whether it can be migrated
         drain = start_drain(lab, "r01")
         wait_for(has_job)
         lab.command("strike", "pause", A)

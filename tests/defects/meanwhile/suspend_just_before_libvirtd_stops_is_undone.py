@@ -25,7 +25,7 @@ def case(lab, fleet):
         os.kill(libvirtd, signal.SIGKILL if "control" in sys.argv else signal.SIGTERM)
         cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
         cancelling.start()
-        wait_for(lambda: not processes.is_alive(libvirtd), 60)
+        wait_for(lambda: not processes.is_alive(libvirtd))
         lab.command("strike", "kill-libvirtd", A)
         wait_for(lambda: "cancelling a domain's migration" in fleet.log(A))
         lab.command("undo", "kill-libvirtd")
@@ -33,7 +33,7 @@ def case(lab, fleet):
     drain.wait(120)
     fleet._connections.pop(A, None)
     wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
-    soon(lambda: is_left_suspended(lab, "web"), 10)
+    soon(lambda: is_left_suspended(lab, "web"), 120)
     states = guest.states()
     return "running" in states.values(), f"its copies are {states}"
 

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from common import ask, lab_up, notes_on
 from domains import NOVA, xml
+from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from handover_lab import NotSetUp, libvirt_hosts, run, show_log, start_drain, states, within
 from harness import wait_for
@@ -40,12 +41,12 @@ def main():
         [(arriving, destination)] = [
             each for each in qemu_processes(lab, GUEST).items() if each[1] != SOURCE
         ]
-        os.kill(arriving, signal.SIGSTOP)
+        processes.freeze([arriving])
         breakpoints.release(GUEST, "paused", None)
         wait_for(lambda: notes_on(lab, destination, "hold"))
         lab.command("strike", "kill", SOURCE)
         wait_for(lambda: not lab.vms()[GUEST]["destination"])  # the move is aborted
-        os.kill(arriving, signal.SIGCONT)
+        processes.send([arriving], signal.SIGCONT)  # unless it has been ended
 
         if "control" not in sys.argv:
             [cpu] = [

@@ -8,6 +8,7 @@ import signal
 import time
 
 from common import lab_up, notes_on
+from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from handover_lab import libvirt_hosts, run, start_drain, within
 from harness import wait_for
@@ -25,12 +26,12 @@ def main():
         [(arriving, destination)] = [
             each for each in qemu_processes(lab, GUEST).items() if each[1] != SOURCE
         ]
-        os.kill(arriving, signal.SIGSTOP)
+        processes.freeze([arriving])
         breakpoints.release(GUEST, "paused", None)
-        wait_for(lambda: notes_on(lab, destination, "hold"))
+        wait_for(lambda: notes_on(lab, destination, "hold") and holders(lab))
         lab.command("strike", "kill", SOURCE)
         wait_for(lambda: not lab.vms()[GUEST]["destination"])  # the move is aborted
-        os.kill(arriving, signal.SIGCONT)
+        processes.send([arriving], signal.SIGCONT)  # unless it has been ended
 
         [fifo] = lab.layout.host(SOURCE).libvirt_run.glob("libvirt/gangway/*.anchor")
         [holder] = holders(lab)

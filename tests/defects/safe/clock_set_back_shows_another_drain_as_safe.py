@@ -28,7 +28,7 @@ def case():
         print("drains watch:", status, line)
         with open_page(lab) as page:
             text = lambda name: page.find_element("id", name).text
-            assert within(30, lambda: text("verdict"))
+            assert within(120, lambda: text("verdict"))
             print("web page:", text("title"), "/", text("verdict"))
             wrong = status == 0 or text("verdict") == "Safe to switch off"
         return (

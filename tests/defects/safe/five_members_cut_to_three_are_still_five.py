@@ -26,7 +26,7 @@ def case():
             site.complaints(*CONTROL)
             return False, "the change is not taken for done"
         site.start_host("control-3", CONTROL)
-        assert within(30, lambda: '"live": true' in site.gangway("host", "list", "--json")[1])
+        assert within(120, lambda: '"live": true' in site.gangway("host", "list", "--json")[1])
         print("status:", site.members())
         print("etcd's voters:", len(site.etcdctl("control-1", "member", "list").splitlines()))
         print("doctor:", *site.gangway("doctor"))

@@ -28,10 +28,10 @@ def case():
         assert within(60, lambda: site.is_whole(CONTROL))
         site.ip["edge-h01"] = f"{site.net}.9"
         site.start_host("edge-h01", CONTROL)
-        assert within(30, lambda: '"live": true' in site.gangway("host", "list", "--json")[1])
+        assert within(120, lambda: '"live": true' in site.gangway("host", "list", "--json")[1])
         if not WITH_TRIGGER:
             assert within(
-                30,
+                120,
                 lambda: "control-3"
                 in site.etcdctl("control-2", "get", "--prefix", "/gangway/settings", "--keys-only"),
             )

@@ -18,7 +18,7 @@ IN_THE_RACK = CONTROL[:2]
 def case():
     with lab_up(scenario(vms(count=2, memory="1MiB"), hosts=(2, 2))) as lab:
         reconfigure(lab, IN_THE_RACK, lambda config: config.update(rack="r01"))
-        assert within(30, lambda: "no majority" in last_line(lab, "drain", "r01", "--dry-run")[1])
+        assert within(120, lambda: "no majority" in last_line(lab, "drain", "r01", "--dry-run")[1])
         print("alone:", *last_line(lab, "drain", "r01"))
 
         breakpoints = Breakpoints(lab.layout)

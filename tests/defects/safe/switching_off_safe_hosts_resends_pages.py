@@ -9,11 +9,13 @@ slow, which stands for a log of real size.
 import json
 import sys
 import time
+import traceback
 from pathlib import Path
 
 from common import ask, attempt, lab_up
 from gangway_lab import arrivals
 from harness import scenario, vms, wait_for
+from small import held_at
 
 
 def main():
@@ -23,10 +25,12 @@ def main():
         arrived = lambda host: sum(
             b.pages for b in arrivals.read(lab.layout.root / "hosts" / host / "arrivals", host)
         )
-        drain = lab.start_drain("r01")
-        wait_for(lambda: sum(map(arrived, hosts)) > 1500)
-        name = ask(lab, "drains", "list")[-1]["id"]
-        lab.gangway("drains", "pause", name)
+        with held_at(lab, "web-0001", "paused"):  # so the drain cannot end first
+            drain = lab.start_drain("r01")
+            name = wait_for(lambda: ask(lab, "drains", "list"))[-1]["id"]
+            wait_for(lambda: sum(map(arrived, hosts)) > 1500)
+            lab.gangway("drains", "pause", name)
+            wait_for(lambda: not lab.vms()["web-0001"]["destination"])
         time.sleep(5)
         holders = [h for h in hosts if any(Path(lab.hosts()[h]["data_dir"], "vault").iterdir())]
         print(f"{sum(map(arrived, hosts))} pages have crossed, and are on {holders}")
@@ -55,7 +59,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

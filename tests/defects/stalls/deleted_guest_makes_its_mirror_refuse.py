@@ -31,15 +31,15 @@ def case():
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 340 * MIB)
         lab.command("strike", "kill", "r01-h02")
         drain = lab.start_drain("r01")
-        wait_for(lambda: len(lab.vms()["large-0001"]["image_hosts"]) == 2, 60)
+        wait_for(lambda: len(lab.vms()["large-0001"]["image_hosts"]) == 2)
         if "control" not in sys.argv:
             lab.gangway("vm", "delete", "large-0001")
-            wait_for(lambda: "large-0001" not in lab.vms(), 20)
+            wait_for(lambda: "large-0001" not in lab.vms())
         lab.gangway("rack", "set-cap", "r02", "700Mbps")  # so its hosts ask the ledger again
         lab.command("undo", "kill")
         log = lab.layout.host("r02-h01").log
         is_refused = lambda: "its share" in log.read_text()
-        wait_for(lambda: drain.poll() is not None or is_refused(), 100)
+        wait_for(lambda: drain.poll() is not None or is_refused())
         free = shutil.disk_usage(disk).free // MIB
         return drain.poll() != 0, f"status {drain.poll()}; refused: {is_refused()}; {free} MiB free"
 

@@ -8,7 +8,7 @@ import os
 import time
 
 from common import ask, lab_up
-from harness import execute, scenario, vms
+from harness import execute, scenario, vms, wait_for
 from ops import WITH_TRIGGER, clocks_set, judge, last_line
 
 
@@ -16,9 +16,8 @@ def case():
     with lab_up(scenario(vms(count=2, memory="2MiB"), hosts=(1, 3))) as lab, clocks_set(
         lab, []
     ) as set_clock:
-        leader = next(
-            rack["leader"] for rack in ask(lab, "status")["racks"] if rack["name"] == "r02"
-        )
+        leaders = lambda: {rack["name"]: rack["leader"] for rack in ask(lab, "status")["racks"]}
+        leader = wait_for(lambda: leaders()["r02"])
         set_clock("authority", -24 + 8 / 3600)  # so that a certificate for a day has 8 s left
         clock = {
             "LD_PRELOAD": str(lab.folder / "clock.so"),

@@ -9,6 +9,7 @@ With the argument `control`, that daemon is simply dead.
 import re
 import sys
 import time
+import traceback
 from pathlib import Path
 
 from common import attempt, lab_up
@@ -51,7 +52,7 @@ def main():
 
 try:
     status = main()
-except Exception as error:
-    print(f"could not set the case up: {error!r}")
+except Exception:
+    traceback.print_exc()
     status = 2
 sys.exit(status)

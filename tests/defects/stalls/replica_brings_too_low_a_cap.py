@@ -50,7 +50,7 @@ def case():
                 lab.gangway("cordon", "r03")
                 lab.gangway("cordon", "r05")
             slow = lab.start_drain("r02-h01", "--to", "r01", "--cap", "2Mbps")
-            wait_for(lambda: "off_rack" in lab.gangway("events").stdout, 30)
+            wait_for(lambda: "off_rack" in lab.gangway("events").stdout)
             assert "control" in sys.argv or "goes to r03" in lab.gangway("events").stdout
             lab.gangway("uncordon", "r05")
             status, text = attempt(

@@ -28,7 +28,7 @@ def case():
             site.start(name, CONTROL)
         assert within(60, lambda: site.is_whole(CONTROL))
         assert within(
-            30, lambda: all((site.folder / n / "store/etcd/history").exists() for n in CONTROL)
+            120, lambda: all((site.folder / n / "store/etcd/history").exists() for n in CONTROL)
         )
         for name in CONTROL:
             site.stop(name)

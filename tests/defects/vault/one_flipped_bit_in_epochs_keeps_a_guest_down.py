@@ -2,8 +2,8 @@
 does.
 """
 
+import subprocess
 import sys
-import time
 from pathlib import Path
 
 from common import attempt, lab_up
@@ -17,7 +17,7 @@ def case():
     with lab_up(scenario(vms(count=1), hosts=(1, 2))) as lab:
         file = Path(lab.hosts()[HOST]["data_dir"], "epochs")
         wait_for(lambda: file.exists() and GUEST in file.read_text(errors="replace"))
-        time.sleep(1)
+        subprocess.run(["sync", "--file-system", file.parent], check=True)
         lab.gangway("cordon", "r02")  # so that the guest waits for its own host
         lab.command("strike", "power-loss", HOST)
         if "control" not in sys.argv:

@@ -9,6 +9,8 @@ constexpr Duration kBusyInterval = 250ms;
 constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCallTimeout = 4s;
 constexpr Duration kPollTimeout = 300ms;  // then the rest are not about to answer
+// A rack elects another leader only after its hosts have waited `failure_timeout` for the last.
+constexpr Duration kElectsWithin = 3s;
 
 // SyncRacks cross the capped uplink. On average they are this far apart, and take no more than this
 // share of the cap; but a few may follow each other at once, as when a drain begins.
@@ -56,7 +58,7 @@ void RackLinks::step(Changes& changes) {
     if (known.hosts_complete || known.given_up) update_health(rack);
   }
   if (changes.leaders) follow_leaders();
-  const Time long_ago = now() - kTimeout;
+  const Time long_ago = now() - std::max(kTimeout, network_.failure_timeout() + kElectsWithin);
   // If this process itself was stopped, the racks' silence is no sign that they have failed.
   const bool stalled = now() > std::exchange(last_step_, now()) + kIdleInterval;
   for (auto& [rack, link] : links_) {

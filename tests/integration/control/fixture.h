@@ -21,8 +21,9 @@ class CoordinatorTest : public testing::Test {
   explicit CoordinatorTest(int store_members = 1) : store_(store_members) {}
 
   struct ControlHost {
-    ControlHost(StoreCluster& store, int port, const Settings& settings)
-        : network(store.credentials(0), store.address(port), kTimeout),
+    ControlHost(StoreCluster& store, int port, const Settings& settings,
+                Duration failure_timeout = kTimeout)
+        : network(store.credentials(0), store.address(port), failure_timeout),
           ledger(store.connect(0)),
           service(ledger, network.router()),
           election(ledger, {}),
@@ -51,7 +52,7 @@ class CoordinatorTest : public testing::Test {
           SimulatedRacks::Settings{
               address.substr(0, address.find(':')), 22000, {address}, kTimeout});
       for (const auto* rack : {"r1", "r2", "r3"}) co_await racks_->add_rack(rack, 3, kHost);
-      control_ = &StoreCluster::forever<ControlHost>(store_, 21000, settings_);
+      control_ = &StoreCluster::forever<ControlHost>(store_, 21000, settings_, failure_timeout_);
       // A store that is found with guests in it is on probation for a while.
       co_await eventually([&] { return control_->ledger.cache.revision() != 0; });
       co_await racks_->add_guests("r1", 4, kGuest, group);
@@ -154,6 +155,7 @@ class CoordinatorTest : public testing::Test {
   }
 
   Settings settings_{.default_cap = kDefaultCap, .rack = "outside"};
+  Duration failure_timeout_ = kTimeout;  // the control host's
   StoreCluster store_;
   SimulatedRacks* racks_ = nullptr;
   ControlHost* control_ = nullptr;

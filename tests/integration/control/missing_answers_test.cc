@@ -32,6 +32,7 @@ TEST_F(MissingAnswersTest, AnUnreadableRecordOfTheCoordinatorIsReplaced) {
 }
 
 TEST_F(MissingAnswersTest, AnUnreadableListOfSilentRacksDoesNotEndTheCoordinator) {
+  failure_timeout_ = 10s;
   test([&]() -> Task<> {
     const auto& silences = coordinator().records().unreachable_racks;
     co_await damage(silences.key(kUnreachableRacks));

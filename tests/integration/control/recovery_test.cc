@@ -28,6 +28,25 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
   });
 }
 
+TEST_F(RecoveryTest, MovesOutlastALeadersSilenceThatIsShorterThanTheFailureTimeout) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    const api::Drain begun = co_await start(request("r1"));
+    co_await eventually([&] { return racks_->moving() > 0; });
+    const auto& leaders = control_->ledger.leaders;
+    proto::LeaderRecord leader = *leaders.find("r1");
+    const std::string within_reach = leader.SerializeAsString();
+    leader.set_address(store_.address(21999));  // where nobody listens
+    co_await store_.put(leaders.key("r1"), leader.SerializeAsString());
+    co_await sleep(RackLinks::kTimeout + 2s);  // the length of the silence
+    co_await store_.put(leaders.key("r1"), within_reach);
+    racks_->hold_moves = false;
+    const api::Drain ended = co_await finish(begun);
+    EXPECT_EQ(ended.moves().committed(), 12);
+    EXPECT_EQ(ended.moves().aborted(), 0);
+  });
+}
+
 TEST_F(RecoveryTest, AHostIsNotForgottenWithGuestsThatMayRunThereOrWaitForARestart) {
   test([&]() -> Task<> {
     for (const auto* rack : {"r1", "r2", "r3"}) co_await cordon(rack, true);
@@ -281,6 +300,7 @@ TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
 }
 
 TEST_F(RecoveryTest, TheCountOfResendsAsksSourcesThatOnlyTheCoordinatorHasLost) {
+  failure_timeout_ = 10s;
   test([&]() -> Task<> {
     racks_->hold_syncs = true;
     const api::Drain started = co_await start(request("r1-h01", "r2"));

@@ -1,17 +1,11 @@
 """Shared by the scripts."""
 
-import contextlib
-import os
-import signal
 import subprocess
 import sys
 import time
 import traceback
 
-from common import notes_on
-from gangway_lab import processes
-from gangway_lab.breakpoints import Breakpoints
-from harness import BIN, wait_for
+from harness import BIN
 
 
 class NotSetUp(Exception):
@@ -66,45 +60,3 @@ def show_log(lab, host, *words, last=6):
 
 def states(hosts, name):
     return {host: copy.state for host, copy in hosts.copies(name).items()}
-
-
-@contextlib.contextmanager
-def deaf_to_the_store(lab, host):
-    """What the control hosts send to that host is lost. All else arrives."""
-    known = lab.hosts()
-    controls = ", ".join(
-        each["address"] for name, each in known.items() if name.startswith("control")
-    )
-    rule = f"ip saddr {{ {controls} }} ip daddr {known[host]['address']} drop"
-    nft = ["ip", "netns", "exec", known[host]["netns"], "nft"]
-    table = (
-        f"table ip deaf {{\n chain arriving {{ type filter hook input priority 0; {rule}; }}\n}}\n"
-    )
-    subprocess.run([*nft, "-f", "-"], input=table, text=True, check=True)
-    try:
-        yield
-    finally:
-        subprocess.run([*nft, "delete table ip deaf"], check=True)
-
-
-@contextlib.contextmanager
-def handed_over_unheard(lab, guest, max_pause="60s"):
-    """Drains r01. The domain's handover is decided, and its destination has not heard so. Yields the drain, and the
-    destination's QEMU and name."""
-    from virt import qemu_processes
-
-    breakpoints = Breakpoints(lab.layout)
-    breakpoints.set(guest, "paused", None)
-    drain = start_drain(lab, "r01", max_pause=max_pause)
-    wait_for(lambda: breakpoints.caught_on(guest, "paused"))
-    [(qemu, host)] = [
-        each for each in qemu_processes(lab, guest).items() if not each[1].startswith("r01")
-    ]
-    processes.freeze([qemu])
-    breakpoints.release(guest, "paused", None)
-    wait_for(lambda: notes_on(lab, host, "hold"))  # the root has arrived
-    with deaf_to_the_store(lab, host):
-        os.kill(qemu, signal.SIGCONT)
-        if not within(120, lambda: lab.vms()[guest]["host"] == host):
-            raise NotSetUp("the handover was not decided")
-        yield drain, qemu, host

@@ -216,3 +216,17 @@ The newer end-to-end tests were run with stalls of 3 s in the test's process, wh
 | `test_on_separate_machines_with_a_power_loss` | It cut the power once a guest had arrived. The drain could end first, and then nothing waited for a restore | One guest is held until the machine is back |
 | a domain that had not begun to move goes down | It let a held guest go on as soon as `drains pause` returned, which may be before that move is aborted | It waits for the abort |
 | any lab with domains | One `vm list` of over 10 s ended its start | That call has the whole time of the start |
+
+## The scripts of `tests/defects`, made late
+
+They were run in two ways. In one, a tracer held random processes of the lab for up to 3 s. In the other, the script slept for 2 to 4 s before each of its commands.
+A script that fails now keeps its logs.
+
+| scripts | cause | cure |
+|---|---|---|
+| `old_list_of_images_suspends_a_domain`, in 1 of 12 runs; by reading, two more | The breakpoint `paused` has two places. If the daemon's suspend comes before QEMU's own stop, it is reached only once the state is saved. libvirt then does not resume the domain of a daemon that dies | They kill the daemon at `stopping`, in a move without a quiet stop |
+| `suspend_just_before_libvirtd_fails_is_undone`, and any that holds a move by stopping a daemon | A defect of the system. The coordinator gave up on a rack after 5 s of its leader's silence, whatever `failure_timeout` was, and aborted its moves | It waits for that timeout and 3 s more |
+| `unfinished_arrival_is_lost_with_run_dir` | The destination was made deaf to the store. If a call timed out before the handover was sent, no connection was left for that | A relay holds its first call to libvirt after the decision |
+| `host_stalls_its_own_racks_drain`, once at a load of 400 | It allowed the drain 35 s. That run left no logs, and 13 runs with stalls passed. A leader grants nothing while the store is too slow to confirm it, which would explain it | It waits until the drain ends or gives up |
+
+One failure came from the method. A daemon cannot begin to track the writes of a QEMU that has a tracer, and so makes no quiet stop. QEMUs were left alone after that.

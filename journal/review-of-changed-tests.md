@@ -53,3 +53,30 @@ With 400 put back, the first run took 105%, on a very busy machine. That case is
   It now excuses only that one, and 1,000 seeds pass. It changes no autostart in that time; an open script shows why.
 - **Nothing puts libvirt's hook back at boot.** If it is removed while the source's daemon is down in a move, and that host reboots, autostart can start a second copy.
   The deleted tests of the guard's spare hook had covered that too. This was found by reading, and has no test.
+
+## From 0bbfe1d1 to 8b6f1c37
+
+This review was by reading alone. No test was deleted, and no seed was changed.
+
+| change | as strict as before? |
+|---|---|
+| `host_stalls_its_own_racks_drain` waits for the drain's end, where it allowed 35 s | **No.** It now demands the status 0, but a hoarder that delays the drain by 100 s passes. The cause of its one failure is not proven |
+| About a dozen scripts wait 120 s for their verdict, where they waited 5 to 30 s | **No.** They still catch what never happens. But a domain that stays paused for 100 s passes, and so does a cure by the inventory's reading of each minute |
+| The drain with a hung mirror is timed from the source's end of the move | Nearly. Its clock starts a little later, and the limit of 135 s is still well below the defect's 180 |
+| A fault at a share or a time holds one move before its commit | The assertions are the same. If no other move is open, the fault now strikes after a handover |
+| Three scripts kill the source at `stopping`, and one holds its destination with a relay | Yes. The three also assert the notes or the file that their defects need |
+| A dry run joins a drain at 2 Mbps, not 8. A prune has smaller hosts. A late write's set-up is repeated | Yes. Each only makes the set-up certain |
+| Held moves have a `failure_timeout` of 60 s. Two tests of silent racks set 10 s | Yes. No assertion changes |
+| A handover's age must not make the check `SKIPPED` | Yes. That is the defect's only sign |
+| Crashes in a definition's move come at Confirm | Yes. The refused start is checked by a new test, though libvirt's job now refuses it, and not the hook |
+| The year's model and a refusal's text let a domain take a rack's only host | They follow a documented change. Emulated guests are checked as before |
+| Rule 38 allows a boot by autostart | It excuses only that, after a loss of power on that host. Three cases test the bounds |
+| Added waits and holds in the tests of Nova, lost domains and separate machines; the upgrade; planted bugs | Yes |
+| The package's check follows its guide | Stricter in most. Its own call of `systemd-analyze verify` is gone |
+| `make test` leaves out `slow` and `known_issue` | They have targets of their own |
+
+No new test of CI was found to depend on the machine's speed.
+
+In the code, one rare wrong answer was found. A count of resends judges by the hosts that are uncordoned at the drain's end.
+So it can be called exact though it is short: if a rack's only uncordoned host lost power, the source restarted too, and a neighbour was then uncordoned.
+No new test runs real daemons in such a rack.

@@ -31,6 +31,12 @@ constexpr Duration kMaxGivingWay = 4s;
 // A mirror can say that it is still recovering only when it is sent another frame.
 constexpr Duration kMirrorRecoversFor = 1s;
 
+// Only domains are sent to such a host, so its log has nothing but records.
+bool is_only_uncordoned_host(const proto::GangAccess& access, const std::string& name) {
+  return std::ranges::all_of(
+      access.hosts(), [&](const auto& host) { return host.cordoned() == (host.name() != name); });
+}
+
 }  // namespace
 
 std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const proto::Gang& gang) {
@@ -217,7 +223,10 @@ Task<> Writer::sync_as_it_grows() {
       // A host that is cut off cannot keep pages for its rack. If it was the leader, its own view
       // says that all other hosts are gone. So only an answer from outside the rack shows that they
       // really are.
-      if (member_.view().hosts_size() != 1) co_return;
+      const auto access = member_.permissions().last(log_->gang());
+      const bool needs_no_mirror =
+          has_only_records_ && access && is_only_uncordoned_host(*access, host());
+      if (member_.view().hosts_size() != 1 && !needs_no_mirror) co_return;
       co_await member_.permissions().get_new(log_->gang());
       note_synced(frames);
     }
@@ -239,7 +248,10 @@ bool Writer::is_mirror(const std::string& host) const {
 }
 
 Task<> Writer::keep_mirror(Mirror& mirror) {
+  bool is_alone = false;
   while (!stopped_) {
+    if (const auto access = member_.permissions().last(log_->gang()))
+      is_alone = is_only_uncordoned_host(*access, host());
     const net::ConnectionPtr connection =
         co_await picker_.connect(std::bind_front(&Writer::is_mirror, this));
     if (!connection) {
@@ -266,6 +278,8 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
       picker_.back_off(lost.host);
     }
   }
+  // As in stop(), which may come after the ledger has closed the gang.
+  if (is_alone && has_only_records_) replicated_.reach(extents_.size());
 }
 
 Task<> Writer::leave_cordoned_mirrors() {

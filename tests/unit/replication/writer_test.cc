@@ -38,6 +38,25 @@ TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
   for (const size_t host : {0, 1, 2}) EXPECT_EQ(frames_on(host), 5);
 }
 
+TEST_F(Writers, KeepRecordsWithoutAMirrorOnARacksOnlyUncordonedHost) {
+  members_.ledger.cordoned = {"b2", "b3"};
+  result_of(hosts_[0].member.permissions().get_new("gang"));
+  start_writer();
+  int kept = 0;
+  const auto append_record = [&] {
+    const std::string record = "a record";
+    writer_->append(
+        Frame::make(key_of(log()), {.kind = Kind::kRecord}, as_bytes(record), record.size()),
+        {.replicated = [&] { ++kept; }});
+  };
+  append_record();
+  run_until([&] { return kept == 1; });
+  append_record();
+  writer_->stop();
+  run_until([&] { return kept == 2; });
+  EXPECT_THAT(hosts_[1].vault.logs(), testing::IsEmpty());
+}
+
 TEST_F(Writers, GiveWayToARecoveryHereOrOnTheirMirrorButNotForEver) {
   start_writer();
   EXPECT_FALSE(result_of(writer_->give_way_to_recoveries()));

@@ -50,10 +50,11 @@ bool may_have_lost_record(const GangHistory& gang, const std::string& rack) {
     if (may_be_in(gang, rack, host)) return true;  // nobody follows its health
   }
   const auto& hosts = gang.cluster.records.hosts_in(rack);
-  const auto is_open = [&](const std::string& host) {
-    return !gang.cluster.records.cordoned(host);
+  const auto has_stayed_open = [&](const std::string& host) {
+    return !gang.cluster.records.cordoned(host) &&
+           gang.cluster.ledger.places.revision(host) <= gang.record.started_after();
   };
-  const int64_t open = std::max<int64_t>(1, std::ranges::count_if(hosts, is_open));
+  const int64_t open = std::max<int64_t>(1, std::ranges::count_if(hosts, has_stayed_open));
   // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
   // their page caches if a drain is not announced for a while.
   return gang.is_taken_up_late || gang.record.staging().destination_failed() ||

@@ -80,6 +80,21 @@ TEST_F(DomainDrainsTest, ADomainTakesARacksOnlyUncordonedHostButAnEmulatedGuestD
   });
 }
 
+TEST_F(DomainDrainsTest, OneLostHostPutsTheCountOfResendsInDoubtIfItHadNoMirror) {
+  test([&]() -> Task<> {
+    for (const auto* host : {"r2-h01", "r2-h03"}) co_await cordon(host);
+    racks_->hold_moves = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->moving() == 1; });
+    const Time before = now();
+    racks_->restart_daemon(kDestination);
+    co_await eventually([&] { return cluster().racks.health(kDestination).left > before; });
+    co_await cordon("r2-h01", false);
+    racks_->hold_moves = false;
+    EXPECT_THAT((co_await finish(started)).uncounted_racks(), testing::ElementsAre("r2"));
+  });
+}
+
 TEST_F(DomainDrainsTest, ADomainPrefersARackThatCanMirrorItsRecords) {
   test([&]() -> Task<> {
     co_await racks_->add_libvirt("r3-h01");

@@ -15,7 +15,7 @@ def case(lab, fleet):
     if "control" not in sys.argv:
         empty_run_dir(lab, destination)
     lab.command("undo", "kill")
-    runs = soon(lambda: hosts_running(fleet, "web"), 120)
+    runs = soon(lambda: hosts_running(fleet, "web"), 20)
     return (
         not runs,
         f"its copies are {fleet.copies('web')}, and it is listed as {lab.vms().get('web')}",

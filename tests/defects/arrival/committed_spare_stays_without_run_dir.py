@@ -18,7 +18,7 @@ def case(lab, fleet):
     if "control" not in sys.argv:
         empty_run_dir(lab, A)
     lab.command("undo", "kill")
-    has_ended = soon(lambda: list(fleet.copies("web")) == [destination], 120)
+    has_ended = soon(lambda: list(fleet.copies("web")) == [destination], 30)
     return not has_ended, f"its copies are {fleet.copies('web')}; holders: {len(holders(lab))}"
 
 

@@ -26,7 +26,7 @@ def case(lab, fleet):
         empty_run_dir(lab, A)
     lab.command("undo", "kill")
     wait_for(lambda: not fleet.running())
-    return not soon(lambda: not links(), 120), f"beside its disk: {links()}"
+    return not soon(lambda: not links(), 15), f"beside its disk: {links()}"
 
 
 run(case)

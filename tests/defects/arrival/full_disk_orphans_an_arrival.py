@@ -32,7 +32,7 @@ def case(lab, fleet):
             active = [h for h, copy in fleet.copies("web").items() if copy.state == "running"]
             return len(active) == 1 and active == list(qemu_processes(lab, "web").values())
 
-        right, copies, qemus = soon(is_right, 120), fleet.copies("web"), qemu_processes(lab, "web")
+        right, copies, qemus = soon(is_right, 20), fleet.copies("web"), qemu_processes(lab, "web")
         listed = {name: (vm["host"], vm["state"]) for name, vm in lab.vms().items()}
         for host in (B, B2):
             logged(fleet, host, "No space", "it has stopped")

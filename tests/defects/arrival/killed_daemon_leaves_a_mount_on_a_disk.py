@@ -35,7 +35,7 @@ def case(lab, fleet, while_down=lambda lab, host: None):
     lab.command("undo", "kill")
     assert drain.wait(120) == 0
     guest.assert_kept_its_disk()
-    return not soon(lambda: not mounts(), 120), f"the mounts on its disk at the source: {mounts()}"
+    return not soon(lambda: not mounts(), 5), f"the mounts on its disk at the source: {mounts()}"
 
 
 def fleet_of(lab, hosts):

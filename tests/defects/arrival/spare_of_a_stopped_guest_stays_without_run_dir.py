@@ -21,7 +21,7 @@ def case(lab, fleet):
     if "control" not in sys.argv:
         empty_run_dir(lab, A)
     lab.command("undo", "kill")
-    has_ended = soon(lambda: A not in fleet.copies("web"), 120)
+    has_ended = soon(lambda: A not in fleet.copies("web"), 20)
     return not has_ended, f"its copies are {fleet.copies('web')}; holders: {len(holders(lab))}"
 
 

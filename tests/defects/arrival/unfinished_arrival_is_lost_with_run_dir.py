@@ -48,7 +48,7 @@ def case(lab, fleet):
     status = drain.wait(200)
     if "unknown" in sys.argv:
         start_when_settled(fleet.domain(*fleet.copies("web"), "web"))
-    runs = soon(lambda: hosts_running(fleet, "web"), 120)
+    runs = soon(lambda: hosts_running(fleet, "web"), 30)
     events = [(each["kind"], each["subject"]) for each in ask(lab, "events")]
     is_intact = "unknown" in sys.argv or boots(lab, "web") == 1
     return not (runs and is_intact), (

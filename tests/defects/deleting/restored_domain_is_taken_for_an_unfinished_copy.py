@@ -30,7 +30,7 @@ def case(lab, fleet):
     fleet.connection(host).restoreFlags(saved, None, libvirt.VIR_DOMAIN_SAVE_PAUSED)
     lab.command("undo", "kill")
     wait_for(lambda: not notes(host))
-    is_listed = soon(lambda: fleet.running() == {"web": host}, 120)
+    is_listed = soon(lambda: fleet.running() == {"web": host}, 10)
     return not is_listed, f"its copies: {fleet.copies('web')}"
 
 

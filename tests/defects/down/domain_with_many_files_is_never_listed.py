@@ -19,7 +19,7 @@ def case(lab, fleet):
             backing = ["-b", top, "-F", "qcow2"]
         devices += disk_xml(top, "qcow2", target=target)
     fleet.start(A, "db", devices=devices)
-    is_listed = soon(lambda: fleet.running() == {"db": A}, 120)
+    is_listed = soon(lambda: fleet.running() == {"db": A}, 30)
     logged(fleet, A, "too long")
     return not is_listed, f"it is listed: {bool(is_listed)}"
 

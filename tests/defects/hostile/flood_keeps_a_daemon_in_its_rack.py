@@ -8,11 +8,9 @@ import struct
 import sys
 import threading
 import time
-import traceback
 
 from common import lab_up
 from harness import scenario, vms, wait_for
-from hostile import within
 from peer import Peer
 
 
@@ -35,14 +33,15 @@ def main():
         threading.Thread(target=flood, args=[lab, victim], daemon=True).start()
         lab.command("undo")
         wait_for(lambda: "over its daemon_memory" in files.log.read_text())
-        stays = not within(120, lambda: "staying out of the rack" in files.log.read_text())
+        time.sleep(15)
+        stays = "staying out of the rack" not in files.log.read_text()
     print("DEFECT: it stays in its rack" if stays else "OK: it has left its rack")
     return int(stays)
 
 
 try:
     status = main()
-except Exception:
-    traceback.print_exc()
+except Exception as error:
+    print(f"could not set the case up: {error!r}")
     status = 2
 sys.exit(status)

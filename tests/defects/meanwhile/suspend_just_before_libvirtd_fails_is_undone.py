@@ -31,7 +31,7 @@ def case(lab, fleet):
     drain.wait(120)
     fleet._connections.pop(A, None)
     wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
-    soon(lambda: is_left_suspended(lab, "web"), 120)
+    soon(lambda: is_left_suspended(lab, "web"), 10)
     states = guest.states()
     return "running" in states.values(), f"its copies are {states}"
 

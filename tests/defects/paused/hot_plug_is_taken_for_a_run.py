@@ -20,7 +20,7 @@ def case(lab, fleet):
         domain.attachDeviceFlags(DEVICE, libvirt.VIR_DOMAIN_AFFECT_LIVE)
     lab.command("undo", "kill")
     status = drain.wait(200)
-    runs = soon(lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING, 120)
+    runs = soon(lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING, 10)
     return not runs, f"the drain exited with {status}; its copies are {fleet.copies('web')}"
 
 

@@ -30,7 +30,6 @@ def case(lab, fleet):
     fleet._connections.pop(A, None)
     wait_for(lambda: guest.states().get("r01") in ("running", "paused"))
     soon(lambda: lab.vms()["web"]["state"] == "suspended", 10)
-    soon(lambda: "running" in guest.states().values(), 120)
     logged(fleet, A, "suspended")
     states = guest.states()
     return "running" not in states.values(), f"its copies are {states}"

@@ -39,7 +39,7 @@ def case():
         lab.command("undo", "kill")
         log = lab.layout.host("r02-h01").log
         is_refused = lambda: "its share" in log.read_text()
-        wait_for(lambda: drain.poll() is not None or is_refused())
+        wait_for(lambda: drain.poll() is not None or is_refused(), 100)
         free = shutil.disk_usage(disk).free // MIB
         return drain.poll() != 0, f"status {drain.poll()}; refused: {is_refused()}; {free} MiB free"
 

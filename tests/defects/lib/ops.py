@@ -214,7 +214,8 @@ class Site:
             etcds = list(processes.descendants(process.pid))
             process.kill()  # a supervisor's etcd dies with it, but a little later
             process.wait()
-            processes.kill(etcds)
+            # Not killed, since one of them seals the disk once etcd has ended.
+            processes.wait_until(lambda each: not processes.is_alive(each), etcds)
 
     def gangway(self, *arguments, timeout="20s"):
         file = self.folder / "client.toml"

@@ -58,8 +58,7 @@ check: configure
 	ctest --test-dir $(BUILD) --output-on-failure --progress --label-regex quick \
 	  --exclude-regex EveryInterleaving -j $$(nproc)
 
-# Each promise and feature once, in under 30 minutes on 2 cores. It goes on after a failure, so that
-# one run shows them all.
+# Each promise and feature once. It goes on after a failure, so that one run shows them all.
 test:
 	@tools/install-packages build test qemu
 	@rm -f $(REPORTS)

@@ -138,6 +138,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
+| [order-of-ci.md](order-of-ci.md) | Why CI runs its stages in turn, and takes over 20 minutes |
 | [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |
 | [testing-domains-in-moves](testing-domains-in-moves.md) | Testing domains that are owned only while they move |
 | [review-of-changed-tests](review-of-changed-tests.md) | Did only the deleted feature's tests go? |

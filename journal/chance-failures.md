@@ -227,6 +227,6 @@ A script that fails now keeps its logs.
 | `old_list_of_images_suspends_a_domain`, in 1 of 12 runs; by reading, two more | The breakpoint `paused` has two places. If the daemon's suspend comes before QEMU's own stop, it is reached only once the state is saved. libvirt then does not resume the domain of a daemon that dies | They kill the daemon at `stopping`, in a move without a quiet stop |
 | `suspend_just_before_libvirtd_fails_is_undone`, and any that holds a move by stopping a daemon | A defect of the system. The coordinator gave up on a rack after 5 s of its leader's silence, whatever `failure_timeout` was, and aborted its moves | It waits for that timeout and 3 s more |
 | `unfinished_arrival_is_lost_with_run_dir` | The destination was made deaf to the store. If a call timed out before the handover was sent, no connection was left for that | A relay holds its first call to libvirt after the decision |
-| `host_stalls_its_own_racks_drain`, once at a load of 400 | It allowed the drain 35 s. That run left no logs, and 13 runs with stalls passed. A leader grants nothing while the store is too slow to confirm it, which would explain it | It waits until the drain ends or gives up |
+| `host_stalls_its_own_racks_drain`, once at a load of 400 | It allowed the drain 35 s. That run left no logs, and 13 runs with stalls passed. A leader grants nothing while the store is too slow to confirm it, which would explain it | None, since the cause is not proven. The limit was raised, and put back after a review, as were those of 17 other verdicts |
 
 One failure came from the method. A daemon cannot begin to track the writes of a QEMU that has a tracer, and so makes no quiet stop. QEMUs were left alone after that.

@@ -62,7 +62,7 @@ This review was by reading alone. No test was deleted, and no seed was changed.
 |---|---|
 | `host_stalls_its_own_racks_drain` waits for the drain's end, where it allowed 35 s | **No.** It now demands the status 0, but a hoarder that delays the drain by 100 s passes. The cause of its one failure is not proven |
 | About a dozen scripts wait 120 s for their verdict, where they waited 5 to 30 s | **No.** They still catch what never happens. But a domain that stays paused for 100 s passes, and so does a cure by the inventory's reading of each minute |
-| The drain with a hung mirror is timed from the source's end of the move | Nearly. Its clock starts a little later, and the limit of 135 s is still well below the defect's 180 |
+| The drain with a hung mirror is timed from the source's end of the move | Nearly. Its clock starts a little later, and the limit of 135 s is still well below the defect's 180. It was reverted |
 | A fault at a share or a time holds one move before its commit | The assertions are the same. If no other move is open, the fault now strikes after a handover |
 | Three scripts kill the source at `stopping`, and one holds its destination with a relay | Yes. The three also assert the notes or the file that their defects need |
 | A dry run joins a drain at 2 Mbps, not 8. A prune has smaller hosts. A late write's set-up is repeated | Yes. Each only makes the set-up certain |

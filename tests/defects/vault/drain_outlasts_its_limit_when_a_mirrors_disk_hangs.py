@@ -7,7 +7,6 @@ progress, and the 2 minutes begin again.
 
 import sys
 import time
-import traceback
 
 from common import ask, lab_up
 from harness import scenario, vms, wait_for
@@ -25,12 +24,11 @@ def main():
         lab.layout.host(mirror).slow_disk.write_text("600000")  # each sync takes 10 minutes
         breakpoints.release("web-0001", "paused", None)
         wait_for(lambda: lab.vms()["web-0001"]["uncommitted_source"])
-        wait_for(lambda: "moved to" in lab.layout.host("r01-h01").log.read_text())
-        began, took = time.monotonic(), 0  # for how long it was surely open
+        began = time.monotonic()
         drain = lambda: ask(lab, "drains", "list")[-1]
-        while (asked := time.monotonic() - began) < 240 and not drain()["stalled_on"]:
-            took = asked
+        while not drain()["stalled_on"] and time.monotonic() < began + 240:
             time.sleep(1)
+        took = time.monotonic() - began
         print(
             f"{took:.0f} s after the handover:",
             {key: drain()[key] for key in ("state", "stalled_on")},
@@ -44,7 +42,7 @@ def main():
 
 try:
     status = main()
-except Exception:
-    traceback.print_exc()
+except Exception as error:
+    print("could not set the case up:", repr(error)[-1500:])
     status = 2
 sys.exit(status)

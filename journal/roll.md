@@ -39,6 +39,10 @@ One run each. The first two have 12 Linux domains in four racks of three hosts, 
 `bench/control_plane/commands.py` times the commands with 25,600 simulated domains. The slowest of three runs: `vm list` 0.74 s, with a filter 0.12 s, `vm show` 0.10 s,
 and the dry runs of `vm move` 0.05 s, of a return 0.13 s, and of a roll of 40 racks 0.66 s.
 
+A later run timed 27 commands, with the whole cluster on two cores of a machine at a load of about 370. All answered within 1 s, or 1.7 s if they plan, but for two kinds.
+The unfiltered `vm list` took 0.7 to 1.1 s, and up to 1.6 s with `--json`. **`gangway doctor` with no place took 21, 24 and 53 s, against an aim of 5 s**; another lab started during the last.
+It makes one dry run for each of the 40 racks. For one rack it took at most 1.2 s.
+
 ## Chosen moves
 
 `vm move` and `uncordon --return` are drains whose record has a sorted list of routes. A trial had one such route already, and now uses the list. A return goes by all drains
@@ -54,5 +58,4 @@ starts or stops there. It names guests, and is never a reason to start one.
 
 A group's `--shut-down` acts only when nothing else keeps the places from being empty, so that no guest goes down in vain.
 
-Moving the definitions of shut-off domains is not built. A live move proves that both hosts have the same disks by the files that the two QEMUs have open, and QEMU carries the TPM and the
-firmware's variables. A shut-off domain has no QEMU, so it needs other checks, and a fenced protocol of its own. A plain define and undefine would leave two definitions after a crash.
+Shut-off domains have [a move of their own](shut-off-domains.md).

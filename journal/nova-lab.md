@@ -23,6 +23,15 @@ oslo.log had given eventlet's locks to a process with real threads. `lab/nova_la
 Requests that only logged did not reproduce it. With eight threads that each held the `logging` module's own lock for 2 ms, the stock helper hung
 with that message in three runs of three, and this one in none.
 
+The test in CI once failed at its last step: QEMU could not open the volume again after Nova's own migration. The machine was overloaded, but that was not the cause.
+The hosts have no utmp, so each libvirtd works its boot time out from the uptime, and two can differ by a second. The source then took the destination's count of the volume's users
+for one from an earlier boot, and gave the device node to root. Real hosts have a node each. The lab's is now open to any owner, inside a private folder.
+
+After that the test passed six times of six at loads of 160 to 860, in 197 to 671 s. One of those runs held the handover for 40 s, evacuated to the other host, and let the drain give up.
+A seventh had the whole cloud on one shared core, and failed: etcd did not answer for two minutes, so the drain gave up before the commit.
+
+The demo's first run failed too. `openstack server list --long -c Host` adds that column twice.
+
 ## Costs
 
 On 32 cores with a load of 75 to 300, in two runs, the controller ran 27 and 29 s after the hosts were up. Three instances answered after 70 and 78 s.

@@ -72,5 +72,24 @@ during Nova's preparation or rollback took ports and volumes that the migration 
 
 ## Not covered
 
-"Safe to switch off" goes by libvirt and by Gangway's own migrations. It does not see an instance that Nova scheduled to a host before the cordon, and that has no domain there yet.
 The simulator has no Nova.
+
+## Instances that Nova itself brings
+
+A rack was called safe while Nova was still building an instance there, since libvirt did not have it yet. A migration, a resize, an unshelving and an evacuation do the same.
+Each has an allocation in Placement first.
+
+| rule | |
+|---|---|
+| no instance on the host has a task | misses all that Nova still has on another host, or on none |
+| the host has no allocation | never true with a stopped instance, or with an allocation that Nova has leaked |
+| **no allocation's instance has a task** | chosen. An empty host costs one call. A migration's allocation stands for its instance |
+
+Placement is read after Nova knows of the cordon, and before libvirt is asked. So an instance is seen by one of the two, unless the scheduler has chosen its host and not yet claimed it.
+
+Reading the code showed a second fault. A verdict was removed with its drain, twenty drains later, even if Nova did not agree yet. Nova could then be told that a guest had stayed. The verdict now waits for Nova.
+
+## The cap
+
+The coordinator's calls to OpenStack were outside the cap. Each has a connection of its own, which a look every 25 ms can miss. So the client reads the kernel's counters as each call ends, and they are charged with the store's traffic.
+Reading replies only under grants was not built. It would matter for a reply that is larger than the rack's reserve. No lab has measured this: its control hosts stand outside the racks.

@@ -25,8 +25,24 @@ The driver wraps two methods of Nova's manager, since no method of a driver sees
   That was inferred, not reproduced. The lab now sets such a tap up again.
 - **An evacuation just after an abort** was allowed, since the guest had stayed. Its port still had a binding on that host, Neutron answered 500, and the instance ended in ERROR.
   `gangwayd` now refuses until the migration has ended.
+- **A source that returned after an evacuation never finished starting.** Its start-up destroys the old copy. That waited for the noted migration, which waited for the start-up. Reading the code found this.
+- **A source asked for the port of a guest that had left.** A failed evacuation had cleared the instance's task, so Nova's periodic healing took the port for a stray one. Neutron retried that request for 114 s,
+  and granted it after the migration had removed the source's binding. The driver now turns that healing off while it has a migration. Two forms of its test passed without the fix. The third has run only with it.
 
-The campaign has not yet run from end to end. Its twenty cases of nova-compute and libvirtd each passed once, between fixes, and so did twelve with other requests.
+## The campaign
+
+With seed 0, each of its 40 cases of a fault has passed, and none has failed. It has still not run in one piece: it was split over several clouds, on a machine with a load of 50 to 550.
+
+| cases | at 2c92d8a1 | before the last two fixes above, and those of [nova.md](nova.md#instances-that-nova-itself-brings) |
+|---|---|---|
+| nova-compute, 10 | 10 passed | |
+| libvirtd, 10 | 10 passed | |
+| `gangwayd`, 10 | 4 passed; stopped for lack of cores | 10 passed |
+| power, 10 | 3 passed; likewise | 10 passed |
+
+The return after an evacuation passed once, with its fix. The case without the driver was not run again, nor were the other four seeds.
+
+The demo passed once, on libvirt 11.3. A run of `make demo-nova` at 2c92d8a1 shared five cores with four other clouds. It had moved nothing after three minutes, and was stopped.
 
 ## Against Nova's own migration
 

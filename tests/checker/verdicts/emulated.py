@@ -16,6 +16,14 @@ from independent import similar
 from .client import CAP, CONTROL, RACKS
 from .recorder import Recorder
 
+# A rack with a control host refuses a cap as low as CAP (docs/cap.md). So a drain of such a rack has
+# this cap, in Mbps, and any other drain leaves those racks out. No guest would fit there.
+CONTROL_CAP = 10_000
+
+
+def other_racks(*places: str) -> list[str]:
+    return [rack for rack in RACKS if rack not in places]
+
 
 class Emulated(Recorder):
     """Twelve hosts with emulated guests, and a host for guests on each control host's machine."""
@@ -80,6 +88,11 @@ class Emulated(Recorder):
         return self.either(
             "delete", ["vm", "delete", name], "POST /v1/vms/delete", {"names": [name]}, name=name
         )
+
+    def begin_drain(self, places, mbps=CAP, to=(), **more):
+        if self.r["members"].keys() & places:
+            return super().begin_drain(places, CONTROL_CAP, to, **more)
+        return super().begin_drain(places, mbps, to or other_racks(*places), **more)
 
     def prepare(self):
         self.numbers, self.extras = itertools.count(1), []
@@ -252,7 +265,8 @@ class Emulated(Recorder):
 
         def dry_run():
             rack = random.choice(RACKS)
-            self.cli("plan", "drain", rack, "--dry-run", "--max-pause", "5s", places=[rack])
+            options = ["--dry-run", "--max-pause", "5s", "--to", *other_racks(rack)]
+            self.cli("plan", "drain", rack, *options, places=[rack])
 
         self.forever(rule("max_moving", "--max-moving", lambda option, value: [option, value]), 0.7)
         self.forever(

@@ -18,6 +18,7 @@ from harness import execute, wait_for
 from https import issue, tls_context
 
 from .client import CAP, CONTROL, now, thread
+from .emulated import other_racks
 from .rounds import Rounds
 
 HOST_PORT, STORE_PORT = 7420, 7379
@@ -274,7 +275,8 @@ class Intruders(Rounds):
             before = self.exchange_store(f"real-{wrong}", wrong, self.holdings)
             time.sleep(5)
             for rack in (full, empty):
-                self.cli("drain", "drain", rack, "--detach", patience=20)
+                words = ["drain", rack, "--detach", "--to", *other_racks(rack)]
+                self.cli("drain", *words, patience=20)
             self.strike("kill", f"{full}-h01", 1)
             time.sleep(20)
             after = self.holdings()

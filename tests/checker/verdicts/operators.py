@@ -12,6 +12,7 @@ import jsonschema
 from browser import open_page
 
 from .client import CAP, RACKS, now, thread
+from .emulated import other_racks
 from .intruders import MILD, Intruders
 
 OPENAPI = json.loads((Path(__file__).resolve().parents[3] / "docs/openapi.json").read_text())
@@ -35,7 +36,7 @@ class Operators(Intruders):
 
     def plan(self, rack, *options):
         words = ["drain", rack, "--dry-run", "--max-pause", "5s", *options]
-        return self.cli("plan", *words, places=[rack])
+        return self.cli("plan", *words, "--to", *other_racks(rack), places=[rack])
 
     def keep_out(self, places):
         self.drained |= set(places)
@@ -48,7 +49,8 @@ class Operators(Intruders):
 
         def wait(n):
             file = self.lab.folder / f"report-{n}.json"
-            call = self.cli("watch", "drain", rack, "--report", file, drain=drain)
+            words = ["drain", rack, "--report", file, "--to", *other_racks(rack)]
+            call = self.cli("watch", *words, drain=drain)
             self.expect(
                 "E4 E8", "the drain that was joined", drain, (call["reply"] or {}).get("id")
             )

@@ -138,6 +138,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
+| [check-of-0.2.0.md](check-of-0.2.0.md) | An independent, partial check of 0.2.0's promises, and the bugs that it found |
+| [release-0.2.0.md](release-0.2.0.md) | The long checks of 0.2.0, and those that did not run |
 | [order-of-ci.md](order-of-ci.md) | Why CI runs its stages in turn, and takes over 20 minutes |
 | [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |
 | [testing-domains-in-moves](testing-domains-in-moves.md) | Testing domains that are owned only while they move |

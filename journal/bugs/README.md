@@ -17,6 +17,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
 - Gone with its feature: [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
 - Gone with its feature: [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
+- [A decoder reads a guest's pointer while it is being set](decoder-reads-a-guest-while-it-is-attached.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A destination whose daemon has restarted cannot send back a domain that will not resume](restarted-destination-cannot-send-a-domain-back.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
@@ -586,5 +587,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)
 - [The simulator misses a throttle that outlasts its move](simulator-misses-a-throttle-that-stays.md)
+- [ThreadSanitizer's build crashes as it starts](thread-sanitizers-build-crashes-as-it-starts.md)
 - [Two domains of the lab share one macvtap, and the KVM campaign hangs](labs-domains-share-one-macvtap.md)
 - [`gangwayd leave` fails although it has given the domain back](leave-fails-although-it-gave-the-domain-back.md)

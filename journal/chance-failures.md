@@ -230,3 +230,8 @@ A script that fails now keeps its logs.
 | `host_stalls_its_own_racks_drain`, once at a load of 400 | It allowed the drain 35 s. That run left no logs, and 13 runs with stalls passed. A leader grants nothing while the store is too slow to confirm it, which would explain it | None, since the cause is not proven. The limit was raised, and put back after a review, as were those of 17 other verdicts |
 
 One failure came from the method. A daemon cannot begin to track the writes of a QEMU that has a tracer, and so makes no quiet stop. QEMUs were left alone after that.
+
+## A command just after a store was accepted
+
+`test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move` failed once, on a quiet machine. It gave `vm settle` as soon as the source followed the new store.
+The destination's rack had only just got a leader, so the command was rightly refused. The test now waits until every host is live, and has checked in.

@@ -9,7 +9,7 @@ from harness import needs_root, wait_for
 from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, drain_held, handed_over, start
 from test_held_copies import empty_run_dir, resumes_on
-from test_wrong_store import await_marks, disputing, exchange_store
+from test_wrong_store import await_check_ins, await_marks, disputing, exchange_store
 from virt import FENCED, Copy, move_files, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
@@ -127,6 +127,8 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     empty_run_dir(lab, SOURCE)
     exchange_store(lab, "lost")  # it also starts the daemon
     accept_the_store(lab)
+    fleet.wait_until_live()  # `vm settle` asks every host what it runs
+    await_check_ins(lab)
     wait_for(lambda: "vm settle" in str(lab.vms().get("web")))
     wait_for(lambda: fleet.running() == {"web": keeper})
     assert qemu_processes(lab, "web") == qemus

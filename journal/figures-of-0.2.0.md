@@ -126,3 +126,9 @@ Every audit passed, no page was resent, and no second exceeded the cap. At 20 Gb
 | 24 at 2 Gbps | 0, 1, 0 | 10.7, 10.0, 9.4 | 2.5, 2.7, 3.0 | 7.6, 5.6, 6.5 |
 
 At 20 Gbps the median of `f6fff927` is 11.9 s against 13.1 s here, but its worst run is 15.5 s against 13.8 s. The two were not timed alternately, so that shows no gain.
+
+## `wide`, again
+
+One pair of runs had given 57.7 s, against 52.4 s for 0.1.0. Three more pairs, at `0d62b88b` with seeds from 7001, do not confirm that it is slower.
+Where the machine had its cores, it took 52.4 and 54.4 s against 55.2 s, with 6 to 11% more CPU in the daemons.
+In the other three runs, its processors waited for real ones for 430 to 1,226 s. It then took 103.5 s with 43 aborts, and 0.1.0 took 92.4 s with 16, and once did not finish.

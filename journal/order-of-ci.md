@@ -6,7 +6,7 @@ CI should take under 20 minutes on 32 cores, and should never fail by chance. Wi
 |---|---|---|---|
 | `make test`, the long tests and clang-tidy side by side (`f6fff927`) | 24 | 17.5 minutes | none in that run. Four in the next, of 26 minutes with a cold cache, in which `make test` was 1.75 times slower |
 | the same, beside other work | 24 | | 24, and at least 10, at loads of 300 to 600 |
-| **each stage in turn** | 8 to 12 | about 33 minutes | none by chance. Three scripts failed for one mistake in their harness (`2c92d8a1`) |
+| **each stage in turn** | 8 to 12 | 26 to 33 minutes | In one run, three scripts, for one mistake in their harness (`2c92d8a1`); its last stage was stopped. In the next, [one test that was too early](chance-failures.md#a-command-just-after-a-store-was-accepted) |
 
 We chose the last, and miss the 20 minutes. A lab's daemons take 2 s of silence for a failure, so on a full machine any test that demands no abort can fail.
 Leaving the 500 long end-to-end tests out would meet the aim. We kept them, since they are the only tests of most bugs that were fixed.

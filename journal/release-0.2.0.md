@@ -24,6 +24,21 @@ All ran on one machine of 32 cores, beside other work, at load averages of 140 t
 | `test_a_snapshot_before_the_commit_is_in_the_definition`, with an encrypted disk | libvirtd could not define a secret | That libvirt 11.3 had been unpacked without its driver for secrets. The test passes on one that `tools/unpack-libvirt` makes today |
 | `test_two_racks_drain_into_two_with_residents`, twice under ThreadSanitizer | The lab gave the drain up after 180 s. The audit passed | Probably too few cores for eleven slowed daemons: they kept finding each other silent for 2 s, and the coordinator kept changing |
 
+## The simulator
+
+Of the first 15,000 seeds from 40000000, in eleven workloads, two failed. Both were found after the last change of `src/`, and are open. `tests/e2e/test_known_seeds.py` replays them.
+
+| seed | what happened | cause |
+|---|---|---|
+| `--domains --seed 40006277` | `virsh migrate` brought d1 to r1b from r3c, whose rack was cut off. Its next move was undone, and r1b lost power. When r1b returned, it dropped the autostart, "since r3c has it too" | Probably an outdated inventory of r3c |
+| `--domains --staging --seed 40011179` | r2a lost power at d7's handover, and was confirmed off. The source undefined d7. r2a returned and started it, although the simulator had seen no `sync_arrival()` since it was defined | Not established. The simulator calls that a lost TPM. The real `Incoming` syncs the TPM before the handover, but not the installed firmware variables |
+
+## Other checks of the final source
+
+The package drained and rolled a rack in eight containers, by its guide's commands. `make demo` passed from a fresh clone.
+`make demo-libvirt` refused three of its six guests on two busy cores, and passed on a machine with free ones.
+The four live upgrades passed before the last fixes; a repeat on those two cores timed out.
+
 ## What changed in the checks
 
 - `tools/sanitize` now also runs tiny and Linux domains, a staging and a roll, and the simulator with `--domains` and `--staging`.

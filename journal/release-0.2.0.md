@@ -31,7 +31,7 @@ Of the first 15,000 seeds from 40000000, in eleven workloads, two failed. Both w
 | seed | what happened | cause |
 |---|---|---|
 | `--domains --seed 40006277` | `virsh migrate` brought d1 to r1b from r3c, whose rack was cut off. Its next move was undone, and r1b lost power. When r1b returned, it dropped the autostart, "since r3c has it too" | Probably an outdated inventory of r3c |
-| `--domains --staging --seed 40011179` | r2a lost power at d7's handover, and was confirmed off. The source undefined d7. r2a returned and started it, although the simulator had seen no `sync_arrival()` since it was defined | Not established. The simulator calls that a lost TPM. The real `Incoming` syncs the TPM before the handover, but not the installed firmware variables |
+| `--domains --staging --seed 40011179` | r2a lost power at d7's handover, and was confirmed off. The source undefined d7. r2a returned and started it, although the simulator had seen no `sync_arrival()` since it was defined | By a review's reading: d7 had just left r2c, whose libvirtd then stopped. `Inventory::absorb()` takes an answer with an error for a fresh one, so the coordinator concludes that others have taken d7, and leaves it with r2a. The settler syncs only for `kWonShutOff`. The simulator calls that a lost TPM. A real host has synced the TPM and the firmware variables before the handover, but would lose the checkpoints |
 
 ## Other checks of the final source
 

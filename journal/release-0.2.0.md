@@ -26,12 +26,14 @@ All ran on one machine of 32 cores, beside other work, at load averages of 140 t
 
 ## The simulator
 
-Of the first 15,000 seeds from 40000000, in eleven workloads, two failed. Both were found after the last change of `src/`, and are open. `tests/e2e/test_known_seeds.py` replays them.
+Of 23,900 seeds from 40000000, in eleven workloads, four failed. They were found after the last change of `src/`, and are open. `tests/e2e/test_known_seeds.py` replays them.
 
 | seed | what happened | cause |
 |---|---|---|
 | `--domains --seed 40006277` | `virsh migrate` brought d1 to r1b from r3c, whose rack was cut off. Its next move was undone, and r1b lost power. When r1b returned, it dropped the autostart, "since r3c has it too" | Probably an outdated inventory of r3c |
 | `--domains --staging --seed 40011179` | r2a lost power at d7's handover, and was confirmed off. The source undefined d7. r2a returned and started it, although the simulator had seen no `sync_arrival()` since it was defined | By a review's reading: d7 had just left r2c, whose libvirtd then stopped. `Inventory::absorb()` takes an answer with an error for a fresh one, so the coordinator concludes that others have taken d7, and leaves it with r2a. The settler syncs only for `kWonShutOff`. The simulator calls that a lost TPM. A real host has synced the TPM and the firmware variables before the handover, but would lose the checkpoints |
+| `--domains --staging --seed 40019223` | 0 resends were reported, and 23 happened | Not established |
+| `--domains --staging --seed 40021198` | d7 ended with another autostart than it should have | Not established |
 
 ## Other checks of the final source
 

@@ -12,10 +12,12 @@ from harness import BIN
     "options",
     [
         pytest.param("--domains --seed 40006277", id="autostart"),
-        pytest.param("--domains --staging --seed 40011179", id="TPM"),
+        pytest.param("--domains --staging --seed 40011179", id="checkpoints"),
+        pytest.param("--domains --staging --seed 40019223", id="resends"),
+        pytest.param("--domains --staging --seed 40021198", id="autostart with a staging"),
     ],
 )
-def test_a_domain_keeps_all_it_had_through_a_loss_of_power(options):
+def test_the_seed_keeps_the_promises(options):
     command = [BIN.parent / "tests/sim/gangway-sim", *options.split()]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert done.returncode == 0, done.stdout[-500:]

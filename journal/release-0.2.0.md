@@ -26,7 +26,7 @@ All ran on one machine of 32 cores, beside other work, at load averages of 140 t
 
 ## The simulator
 
-Of 23,900 seeds from 40000000, in eleven workloads, four failed. They were found after the last change of `src/`, and are open. `tests/e2e/test_known_seeds.py` replays them.
+Of 24,600 seeds from 40000000, in eleven workloads, five failed. They were found after the last change of `src/`, and are open. `tests/e2e/test_known_seeds.py` replays them.
 
 | seed | what happened | cause |
 |---|---|---|
@@ -34,12 +34,14 @@ Of 23,900 seeds from 40000000, in eleven workloads, four failed. They were found
 | `--domains --staging --seed 40011179` | r2a lost power at d7's handover, and was confirmed off. The source undefined d7. r2a returned and started it, although the simulator had seen no `sync_arrival()` since it was defined | By a review's reading: d7 had just left r2c, whose libvirtd then stopped. `Inventory::absorb()` takes an answer with an error for a fresh one, so the coordinator concludes that others have taken d7, and leaves it with r2a. The settler syncs only for `kWonShutOff`. The simulator calls that a lost TPM. A real host has synced the TPM and the firmware variables before the handover, but would lose the checkpoints |
 | `--domains --staging --seed 40019223` | 0 resends were reported, and 23 happened | Not established |
 | `--domains --staging --seed 40021198` | d7 ended with another autostart than it should have | Not established |
+| `--domains --unreadable --seed 40023952` | 0 resends were reported, and 6 happened | Not established |
 
 ## Other checks of the final source
 
 The package drained and rolled a rack in eight containers, by its guide's commands. `make demo` passed from a fresh clone.
 `make demo-libvirt` refused three of its six guests on two busy cores, and passed on a machine with free ones.
-The four live upgrades passed before the last fixes; a repeat on those two cores timed out.
+The four live upgrades passed before the last fixes; a repeat on those two cores timed out, and one on free cores passed.
+The other 79 cases of `all-faults` passed later. Of 65 more tests of `backports`, seven failed in `abort_without_a_daemon()`, which [killed the daemon too late](chance-failures.md). With that mended, its ten tests pass on libvirt 9.0 and 11.3.
 
 ## What changed in the checks
 

@@ -43,12 +43,12 @@ def start(lab, fleet, name, **options):
 
 
 @contextlib.contextmanager
-def drain_held(lab, name, moment):
+def drain_held(lab, name, moment, *options):
     """Yields the drain, and the destination's QEMU and name."""
     breakpoints = Breakpoints(lab.layout)
     breakpoints.set(name, moment, None)
     try:
-        drain = lab.start_drain("r01")
+        drain = lab.start_drain("r01", *options)
         wait_for(lambda: breakpoints.caught_on(name, moment))
         yield drain, *next(each for each in qemu_processes(lab, name).items() if each[1] != SOURCE)
     finally:

@@ -38,8 +38,8 @@ def arrive_without_a_daemon(fleet, name):
 
 
 def abort_without_a_daemon(fleet, name):
-    """Kills the source's daemon in the pause. libvirt lets the guest run on."""
-    with drain_held(fleet.lab, name, "paused"):
+    """Kills the source's daemon before QEMU has saved its state. libvirt lets the guest run on."""
+    with drain_held(fleet.lab, name, "stopping", "--verify", "full"):  # so there is no quiet stop
         fleet.lab.command("strike", "kill", SOURCE)
     wait_for(lambda: not fleet.lab.vms()[name]["destination"])
     fleet.lab.gangway("drains", "cancel")

@@ -15,6 +15,7 @@ from harness import BIN
         pytest.param("--domains --staging --seed 40011179", id="checkpoints"),
         pytest.param("--domains --staging --seed 40019223", id="resends"),
         pytest.param("--domains --staging --seed 40021198", id="autostart with a staging"),
+        pytest.param("--domains --unreadable --seed 40023952", id="resends with no staging"),
     ],
 )
 def test_the_seed_keeps_the_promises(options):

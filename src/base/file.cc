@@ -71,9 +71,15 @@ std::string read_file(const Path& path) {
   return content;
 }
 
+// Whatever has the draft's name may be a link, or have another owner or mode.
+static File create_draft(const Path& draft, int mode) {
+  ::unlink(draft.c_str());
+  return File::open(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
+}
+
 void replace_file(const Path& path, std::string_view content, int mode) {
   const Path draft = path.string() + ".new";
-  const File file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode);
+  const File file = create_draft(draft, mode);
   file.write(as_bytes(content));
   file.sync();
   if (::rename(draft.c_str(), path.c_str()) != 0) throw system_error("replacing " + path.string());
@@ -82,7 +88,7 @@ void replace_file(const Path& path, std::string_view content, int mode) {
 
 void replace_unsynced_file(const Path& path, std::string_view content) {
   const Path draft = path.string() + ".new";
-  File::open(draft, O_WRONLY | O_CREAT | O_TRUNC, 0600).write(as_bytes(content));
+  create_draft(draft, 0600).write(as_bytes(content));
   if (::rename(draft.c_str(), path.c_str()) != 0) throw system_error("replacing " + path.string());
 }
 

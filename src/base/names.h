@@ -10,6 +10,9 @@ namespace gangway {
 bool is_name(std::string_view text);
 // Throws Error::kInvalid, saying that `text` cannot be the name of `what` ("a rack").
 void check_name(std::string_view what, std::string_view text);
+// Whether a name, as a part of a path, leads to a directory that is not its own. libvirt makes
+// paths of a domain's name, and deletes the trees that they name.
+inline bool is_dots(std::string_view name) { return name == "." || name == ".."; }
 
 // Replaces control characters. Reasons come from peers and guests, which must not be able to forge
 // a line of a log or to command an administrator's terminal.

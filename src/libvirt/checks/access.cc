@@ -134,6 +134,11 @@ std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domai
   remove_own_backing_labels(connection, copy);
   std::set<std::string> accesses = unknown_parts_of(copy);
   add_paths(connection, copy, accesses);
+  // libvirt would copy a device without end.
+  for (const pugi::xpath_node& found : copy.select_nodes(".//@template")) {
+    if (is_within(resolved(text_of(found)), "/dev"))
+      accesses.insert(fmt::format("use {}/@template", found.parent().name()));
+  }
   return accesses;
 }
 

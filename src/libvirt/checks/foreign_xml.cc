@@ -1,5 +1,6 @@
 #include "libvirt/checks/foreign_xml.h"
 
+#include "base/names.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/prepared.h"
 #include "libvirt/connection/xml.h"
@@ -13,6 +14,8 @@ std::string checked_xml(virConnectPtr connection, std::string_view xml, const st
   if (pugi::xpath_query(".").evaluate_string(domain.child("uuid")) != uuid) {
     throw Error(Error::kCorrupt, "the definition is of another domain");
   }
+  if (is_dots(pugi::xpath_query("name").evaluate_string(domain)))
+    throw Error(Error::kCorrupt, "its name is that of a directory; `virsh domrename` it");
   const pugi::xml_document harmless = with_own_taps(domain, allowed);
   for (const std::string& access : accesses_of(connection, harmless.first_child())) {
     const std::string reason = why_forbidden(access, allowed);

@@ -125,7 +125,6 @@ bool is_known(pugi::xml_attribute attribute) {
   const std::string_view value = attribute.value();
   // QEMU or swtpm would open a path.
   if (name == "keymap" || name == "source") return value.find('/') == value.npos;
-  if (name == "template" && value.starts_with("/dev/")) return false;  // it is copied without end
   return kKnownAttributes.find(fmt::format(" {} ", name)) != name.npos;
 }
 

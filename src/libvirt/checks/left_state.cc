@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include "base/guarded_file.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/own_files.h"
 #include "libvirt/storage/tpm.h"
@@ -70,7 +71,8 @@ void move_aside(const Path& path) {
     if (errno != EXDEV) throw system_error("setting aside " + path.string());
     kept = path.parent_path() / kAsideOnItsDisk / name;
     ::mkdir(kept.parent_path().c_str(), 0700);
-    if (::rename(path.c_str(), kept.c_str()) != 0)
+    const File aside = open_guarded(kept.parent_path(), O_RDONLY | O_DIRECTORY);
+    if (::renameat(AT_FDCWD, path.c_str(), aside.descriptor(), name.c_str()) != 0)
       throw system_error("setting aside " + path.string());
   }
   sync_directory(kept.parent_path());
@@ -96,9 +98,11 @@ void set_aside(virConnectPtr connection, const std::string& uuid, const Path& pa
 // A disk of this host's own is marked too, since this host may serve it to others.
 void show_reach_of_state(const std::string& host, pugi::xml_node domain) {
   for (const Path& path : find_state(domain)) {
-    std::error_code gone;
-    const Path real = fs::canonical(path, gone);
-    if (!gone) show_reach(real, host);
+    try {
+      show_reach(resolve_guarded(path), host);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());  // its move is refused when the file is read
+    }
   }
 }
 

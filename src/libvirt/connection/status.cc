@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -73,13 +74,20 @@ bool awaits_finish(const std::string& name) {
       "@phase='prepare']");
 }
 
-// libvirtd holds a lock on this file, whose content may be left from one that has died.
+// libvirtd holds a lock on its pid files, whose content may be left from one that has died. A
+// domain that is called "driver" takes the first file for its QEMU, and removes it when it stops.
 std::optional<pid_t> find_libvirtd() {
-  const File file(::open((Path(kStateDirectory) / "driver.pid").c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  const bool is_held =
-      file && ::fcntl(file.descriptor(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-  return is_held && lock.l_pid > 0 ? std::optional(lock.l_pid) : std::nullopt;
+  for (const Path& path : {Path(kStateDirectory) / "driver.pid", Path("/run/virtqemud.pid"),
+                           Path("/run/libvirtd.pid")}) {
+    const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (!file || ::fcntl(file.descriptor(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
+      continue;
+    std::string program;
+    std::ifstream(fmt::format("/proc/{}/comm", lock.l_pid)) >> program;
+    if (program == "libvirtd" || program == "virtqemud") return lock.l_pid;
+  }
+  return std::nullopt;
 }
 
 guest::Process find_process(const proto::LibvirtDomain& domain) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/guarded_file.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/own_files.h"
@@ -19,6 +20,9 @@ namespace gangway::libvirt {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kMaxStateBytes =
+    64 * kMiB;  // of one file; an Arm guest's variables are the largest
 
 // Only files in libvirt's own places are sent, since the destination writes them as root. Each of
 // these is empty if the domain has no such place.
@@ -73,10 +77,11 @@ void require_vacant(const Path& place, std::string_view what) {
 void write_variables(const Path& path, const std::string& content) {
   require_vacant(path, "firmware variables");
   check_names_no_file(content);
-  replace_file(path, content);
+  replace_guarded(path, content);
   struct stat directory{};
   if (::stat(kVariablesDirectory, &directory) != 0 ||
-      ::lchown(path.c_str(), directory.st_uid, directory.st_gid) != 0) {
+      ::fchown(open_guarded(path, O_RDONLY).descriptor(), directory.st_uid, directory.st_gid) !=
+          0) {
     throw system_error("giving QEMU " + path.string());
   }
   sync_tree(path);
@@ -91,7 +96,7 @@ void write_tpm(const Path& folder, const proto::DomainFiles& files) {
       if (fs::create_directory(above)) fs::permissions(above, fs::perms{0711});
     }
     ::mkdir((folder / name).parent_path().c_str(), 0700);
-    replace_file(folder / name, content);
+    replace_guarded(folder / name, content);
   }
   sync_tree(folder);
   sync_directory(Path(kTpms).parent_path());
@@ -129,13 +134,13 @@ proto::DomainFiles read_domain_files(virConnectPtr connection, const std::string
   const pugi::xml_document xml = parse_xml(xml_of(domain));
   proto::DomainFiles files;
   if (const Path path = own_variables_of(xml.first_child()); is_on_local_storage(path))
-    files.set_variables(read_file(path));
+    files.set_variables(read_guarded(path, kMaxStateBytes));
   const Path tpm = own_tpm_of(xml.first_child(), uuid);
   if (!is_on_local_storage(tpm)) return files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(tpm)) {
     const Path name = entry.path().lexically_relative(tpm);
     if (is_regular_file(entry.symlink_status()) && is_file_of_tpm(name))
-      (*files.mutable_tpm())[name.string()] = read_file(entry);
+      (*files.mutable_tpm())[name.string()] = read_guarded(entry, kMaxStateBytes);
   }
   return files;
 }

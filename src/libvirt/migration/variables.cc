@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/error.h"
+#include "base/guarded_file.h"
 #include "libvirt/checks/own_files.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -44,15 +45,14 @@ std::string read(std::string_view xml) {
   if (const std::string reason = why_variables_stay(domain); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
   const Path path = variables_file_of(domain);
-  return has_raw_variables(domain) && fs::is_regular_file(path) ? read_file(path) : "";
+  return has_raw_variables(domain) && fs::is_regular_file(path) ? read_guarded(path, kMaxBytes)
+                                                                : "";
 }
 
 void expect(const Path& directory, std::string_view xml, const Allowed& allowed) {
   const Path path = path_in(xml);
   if (path.empty()) return;
-  std::error_code hidden;  // a server may squash root
-  Path real = fs::weakly_canonical(path, hidden);
-  if (hidden) real = path;
+  const Path real = resolve_guarded(path);
   // A link may be newer than the check of the XML. No other host can make one in libvirt's own.
   if (real != path && path.parent_path() != kVariablesDirectory) {
     const std::string reason = why_forbidden("write " + real.string(), allowed);
@@ -86,7 +86,7 @@ proto::VariablesFile copy_of(std::string_view xml) {
   const auto identity = path.empty() ? std::nullopt : storage_identity(path);
   if (!identity || !is_local_storage(*identity)) return copy;
   if (!fs::is_regular_file(path) || fs::file_size(path) > kMaxBytes) return copy;
-  const std::string content = read_file(path);
+  const std::string content = read_guarded(path, kMaxBytes);
   const Buffer packed = page::compress(Buffer::copy_of(as_bytes(content)), page::Effort::kCore);
   copy.set_identity(*identity);
   copy.set_content(std::string(as_text(packed.span())));

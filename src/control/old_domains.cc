@@ -127,20 +127,21 @@ std::optional<Event> stage_record(const Records& records, etcd::Transaction& to,
   return event;
 }
 
-// An old control daemon would let old hosts write new records, and finish moves.
-Task<> require_no_old_control(ClusterView& cluster) {
-  for (const auto& [host, stored] : std::map(cluster.records.settings.all())) {
-    net::ConnectionPtr answered;
-    const auto error =
-        co_await try_await(cluster.network.dial(host, stored.record.address()), answered);
-    if (answered) answered->close("it has answered");
-    if (error && error->kind() == Error::kDenied) throw Error(*error);
+bool has_old_records(const Records& records) {
+  return !old_records(records).empty() || !records.old_leftovers.all().empty() ||
+         !records.old_take_ups.all().empty();
+}
+
+Task<> require_upgraded(net::Network& network, std::map<std::string, std::string> addresses) {
+  for (const auto& [host, address] : addresses) {
+    if (address.empty()) throw Error(Error::kUnknown, "{} has not published its address", host);
+    const net::ConnectionPtr answered = co_await network.dial(host, address);
+    answered->close("it has answered");
   }
 }
 
 Task<> convert(ClusterView& cluster) {
   const Records& records = cluster.records;
-  co_await require_no_old_control(cluster);
   co_await cluster.ledger.cache.catch_up();
   refuse_old_moves(records);
   co_await convert_leftovers(cluster);  // first, since they are judged by the records
@@ -166,12 +167,22 @@ void refuse_old_moves(const Records& records) {
   }
 }
 
-Task<> convert_old_domains(ClusterView& cluster) {
-  const Records& records = cluster.records;
-  while (!cluster.term.over() &&
-         !(old_records(records).empty() && records.old_leftovers.all().empty() &&
-           records.old_take_ups.all().empty())) {
+Task<> await_control_hosts(const Records& records, net::Network& network, OtherControls others) {
+  for (std::string complaint; has_old_records(records); co_await sleep(kRetryInterval)) {
     refuse_old_moves(records);
+    const auto error = co_await try_await(require_upgraded(network, others()));
+    if (!error) break;
+    if (std::exchange(complaint, error->what()) != error->what()) {
+      spdlog::warn(
+          "the upgrade waits until every control host runs this release, or has been removed: {}",
+          complaint);
+    }
+  }
+}
+
+Task<> convert_old_domains(ClusterView& cluster, OtherControls others) {
+  while (!cluster.term.over() && has_old_records(cluster.records)) {
+    co_await await_control_hosts(cluster.records, cluster.network, others);
     if (const auto error = co_await try_await(convert(cluster))) {
       spdlog::warn("the upgrade of the domains' records waits: {}", error->what());
       co_await sleep(kRetryInterval);

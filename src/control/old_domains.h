@@ -17,9 +17,16 @@ namespace gangway::control {
 // Throws Error::kInvalid if such a domain is moving. Only the old daemons can end that move.
 void refuse_old_moves(const Records& records);
 
-// Returns once the store has no such record, or the term is over. It first waits until no other
-// control host runs an old daemon. Throws as refuse_old_moves().
-Task<> convert_old_domains(ClusterView& cluster);
+// The address of each other control host, by name. It is empty if that host has published none.
+using OtherControls = std::function<std::map<std::string, std::string>()>;
+
+// Waits, if the store has such records, until all those hosts answer in this protocol. A silent one
+// may return with its old daemon, which would erase the verdicts and let old hosts start domains.
+// Throws as refuse_old_moves().
+Task<> await_control_hosts(const Records& records, net::Network& network, OtherControls others);
+
+// Returns once the store has no such record, or the term is over. It waits and throws as above.
+Task<> convert_old_domains(ClusterView& cluster, OtherControls others);
 
 // For a store from a backup, whose records may have been out of date when they were converted.
 Task<> drop_old_verdicts(ClusterView& cluster);

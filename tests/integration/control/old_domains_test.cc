@@ -59,6 +59,23 @@ TEST_F(OldDomainsTest, MoreThanOneTransactionHoldsAreAllConverted) {
   });
 }
 
+TEST_F(OldDomainsTest, NothingIsConvertedUntilEveryControlHostAnswersInThisProtocol) {
+  test([&]() -> Task<> {
+    std::vector<proto::GuestRecord> one{domain(1)};
+    co_await put(one);
+    int tries = 0;
+    const OtherControls others = [&]() -> std::map<std::string, std::string> {
+      EXPECT_EQ(verdict(kOwner, 1), nullptr);
+      if (++tries == 1) return {{"unpublished", ""}};
+      if (tries == 2) return {{"silent", store_.address(21001)}};
+      return {{control_->network.identity().name, store_.address(21000)}};
+    };
+    co_await convert_old_domains(coordinator().reconciler()->cluster, others);
+    EXPECT_EQ(tries, 3);
+    EXPECT_NE(verdict(kOwner, 1), nullptr);
+  });
+}
+
 TEST_F(OldDomainsTest, NoHostGetsAVerdictOnADomainThatIsInDoubt) {
   test([&]() -> Task<> {
     std::vector<proto::OldDomainRecord> lost(2);

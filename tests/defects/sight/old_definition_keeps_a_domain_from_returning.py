@@ -1,0 +1,79 @@
+"""A shut-off definition on a third host makes `confirm-off` take a domain from its source.
+
+`virsh migrate --live --persistent` once brought the domain from r03-h01, and so left a definition
+there. The domain has had a snapshot since. In a drain, its destination loses power at the handover.
+The control gives that migration `--undefinesource`.
+"""
+
+# Open: expected to fail until this defect is fixed.
+
+import re
+
+import libvirt
+import subprocess
+
+from ownership_lab import (
+    Bug,
+    CONTROL,
+    LIVE,
+    SOURCE,
+    attempt,
+    drain_held,
+    last_error,
+    run,
+    start_when_settled,
+    watch,
+    within,
+)
+from domains import Fleet, TPM, disk
+from pathlib import Path
+from virt import Copy, move_files
+
+FORMER = "r03-h01"
+
+
+def case(lab):
+    fleet = Fleet(lab, hosts=(1, 2, 1), tpms=True)
+    lab.gangway("cordon", "r03")
+    watch(lab, "db")
+    image = lab.layout.guests / "db.qcow2"
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", image, "1M"], check=True)
+    first = fleet.start(
+        FORMER, "db", devices=TPM + disk(image).replace("'raw'", "'qcow2' cache='none'")
+    )
+    flags = LIVE | libvirt.VIR_MIGRATE_PERSIST_DEST | libvirt.VIR_MIGRATE_UNSAFE
+    first.migrateToURI3(
+        fleet.uris[SOURCE], {}, flags | libvirt.VIR_MIGRATE_UNDEFINE_SOURCE * CONTROL
+    )
+    domain = fleet.domain(SOURCE, "db")
+    domain.setAutostart(True)
+    domain.snapshotCreateXML(
+        "<domainsnapshot><name>now</name></domainsnapshot>",
+        libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_DISK_ONLY
+        | libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_NO_METADATA,
+    )
+    fleet.wait_until_listed({"db": SOURCE})
+
+    with drain_held(lab, "db", "committed") as (drain, destination):
+        fleet.cut_power(destination)  # the lab runs `host confirm-off`
+    within(40, lambda: SOURCE not in move_files(lab) and drain.poll() is not None)
+    if fleet.copy(SOURCE, "db") == Copy("shut off", True, True):
+        assert start_when_settled(fleet.domain(SOURCE, "db"))
+        return "db was returned to its source, and starts there"
+
+    attempt(lab, "vm", "list")
+    attempt(lab, "events")
+    advice = within(10, lambda: last_error(lab, domain.UUIDString()))
+    status, _ = attempt(lab, "vm", "settle", "db", "--on", SOURCE)
+    if advice and status == 0 and start_when_settled(fleet.domain(SOURCE, "db")):
+        return "db was reported, and `vm settle` made it startable at its source"
+    stale = Path(re.search("<source file='(.*?)'", fleet.domain(FORMER, "db").XMLDesc())[1]).name
+    raise Bug(
+        f"db is down, and the drain's exit status is {drain.poll()}; "
+        f"the source has {fleet.copy(SOURCE, 'db') or 'undefined db'}; `vm list` says {advice!r}; "
+        f"`vm settle` exits with {status}; the only definition on a live host is the old one on "
+        f"{FORMER}, which names {stale} and not db.now"
+    )
+
+
+run(case)

@@ -1,5 +1,7 @@
 #include "ca/authority.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/pem.h>
@@ -9,7 +11,6 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <sstream>
 
 #include "base/error.h"
 #include "base/names.h"
@@ -54,11 +55,44 @@ std::string key_to_pem(const EVP_PKEY* key) {
   return to_pem(PEM_write_bio_PrivateKey, key, nullptr, nullptr, 0, nullptr, nullptr);
 }
 
-// Not synced: thousands are made at a time, and a lost one can be issued again.
-void put_file(const Path& path, std::string_view content, int mode) {
-  const Path draft = path.string() + ".new";
-  File::open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode).write(as_bytes(content));
-  std::filesystem::rename(draft, path);
+using Serials = std::vector<std::pair<uint64_t, std::string>>;  // each with a name or a role
+
+// A line may begin with part of another, which an earlier release left on a full disk. The
+// certificate of that part was never written.
+Serials read_serials(const Path& file) {
+  constexpr size_t kDigits = 16;
+  Serials serials;
+  const std::string text = read_file(file);
+  const std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
+  for (size_t i = 0; i < lines.size(); ++i) {
+    const std::vector<std::string> words =
+        absl::StrSplit(lines[i], absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    const std::string digits = words.size() < 2 ? "" : words[words.size() - 2];
+    uint64_t serial = 0;
+    if (digits.size() >= kDigits &&
+        absl::SimpleHexAtoi(digits.substr(digits.size() - kDigits), &serial)) {
+      serials.emplace_back(serial, words.back());
+    } else if (!words.empty() && i + 1 != lines.size()) {
+      throw Error(Error::kCorrupt, "line {} of {} is damaged, and may hide a certificate; mend it",
+                  i + 1, file.string());
+    }
+  }
+  return serials;
+}
+
+void add_serial(const Path& file, uint64_t serial, std::string_view word) {
+  Serials serials = std::filesystem::exists(file) ? read_serials(file) : Serials();
+  serials.emplace_back(serial, word);
+  std::string text;
+  for (const auto& each : serials) text += fmt::format("{:016x} {}\n", each.first, each.second);
+  replace_file(file, text, 0644);
+}
+
+// The lists are read and replaced, so commands take turns.
+File lock(const Path& directory) {
+  File turn = File::open(directory / ".lock", O_RDWR | O_CREAT, 0644);
+  if (::flock(turn.descriptor(), LOCK_EX) != 0) throw system_error("locking " + directory.string());
+  return turn;
 }
 
 std::shared_ptr<EVP_PKEY> new_key() { return own(EVP_EC_gen("P-256"), EVP_PKEY_free); }
@@ -123,9 +157,9 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
 void drop_current(std::vector<uint64_t>& serials, const Path& roles_file) {
   using Role = net::Identity::Role;
   std::map<uint64_t, std::string> roles;
-  std::istringstream lines(std::filesystem::exists(roles_file) ? read_file(roles_file) : "");
-  std::string role;
-  for (uint64_t serial = 0; lines >> std::hex >> serial >> role;) roles[serial] = role;
+  if (std::filesystem::exists(roles_file)) {
+    for (const auto& [serial, role] : read_serials(roles_file)) roles[serial] = role;
+  }
   const std::string last = roles[serials.back()];
   serials.pop_back();
   const std::string_view host = net::name_of(Role::kHost), control = net::name_of(Role::kControl);
@@ -221,23 +255,20 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
   std::string chain = to_pem(PEM_write_bio_X509, certificate.get());
   if (&signer != &root_) chain += to_pem(PEM_write_bio_X509, signer.certificate.get());
 
-  File::open(directory_ / "issued.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
-      .write(as_bytes(fmt::format("{:016x} {}\n", serial, holder.name)));
-  // In a file of its own, which earlier releases do not read.
-  File::open(directory_ / "roles.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
-      .write(as_bytes(fmt::format("{:016x} {}\n", serial, net::name_of(holder.role))));
+  const File turn = lock(directory_);
+  // First, so that no certificate exists that could not be revoked.
+  add_serial(directory_ / "roles.txt", serial, net::name_of(holder.role));
+  add_serial(directory_ / "issued.txt", serial, holder.name);
   net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
                       directory_ / (holder.name + ".key")};
-  put_file(files.key, key_to_pem(key.get()), 0600);
-  put_file(files.certificate, chain, 0644);
+  replace_file(files.key, key_to_pem(key.get()), 0600);
+  replace_file(files.certificate, chain, 0644);
   return files;
 }
 
 std::vector<uint64_t> Authority::serials_of(const std::string& name) const {
   std::vector<uint64_t> serials;
-  std::istringstream issued(read_file(directory_ / "issued.txt"));
-  std::string holder;
-  for (uint64_t serial = 0; issued >> std::hex >> serial >> holder;) {
+  for (const auto& [serial, holder] : read_serials(directory_ / "issued.txt")) {
     if (holder == name) serials.push_back(serial);
   }
   if (serials.empty()) throw Error(Error::kNotFound, "no certificate was issued to \"{}\"", name);
@@ -245,10 +276,7 @@ std::vector<uint64_t> Authority::serials_of(const std::string& name) const {
 }
 
 size_t Authority::revoke(const std::string& name, Which which) const {
-  // The list is read and replaced, so revocations take turns. This file is never replaced.
-  const File turn = File::open(directory_ / "issued.txt", O_RDWR);
-  if (::flock(turn.descriptor(), LOCK_EX) != 0)
-    throw Error(Error::kFailed, "cannot lock issued.txt in {}", directory_.string());
+  const File turn = lock(directory_);
   std::vector<uint64_t> serials = serials_of(name);
   if (which == Which::kSuperseded) drop_current(serials, directory_ / "roles.txt");
 

@@ -107,8 +107,8 @@ std::string_view name_of(Identity::Role role) {
 
 Credentials::Credentials(TlsFiles files)
     : files_(std::move(files)),
-      context_stamp_(stamp_of({files_.authority, files_.certificate, files_.key})),
-      revoked_stamp_(stamp_of({files_.revoked})),
+      context_stamps_{stamp_of({files_.authority, files_.certificate, files_.key})},
+      revoked_stamps_{stamp_of({files_.revoked})},
       revoked_(std::make_unique<std::set<std::string>>(load_revoked(files_.revoked))),
       context_(load_context(files_, revoked_.get())),
       identity_(identity_in(SSL_CTX_get0_certificate(context_.get()))) {}
@@ -133,30 +133,34 @@ void Credentials::follow_files() {
   check_on_loop();
   if (now() - last_look_ < 1s) return;
   last_look_ = now();
-  const auto has_changed = [](std::string& stamp, std::initializer_list<Path> files) {
-    const std::string before = std::exchange(stamp, stamp_of(files));
-    return before != stamp;
+  // A failure may pass, as a shortage of descriptors does, so the files are then tried again.
+  const auto follow = [](Followed& followed, std::initializer_list<Path> files, auto load) {
+    const std::string stamp = stamp_of(files);
+    if (stamp == followed.loaded) return;
+    try {
+      load();
+      followed.loaded = stamp;
+    } catch (const Error& error) {
+      if (std::exchange(followed.reported, stamp) != stamp)
+        spdlog::warn("keeping the TLS files that were loaded before: {}", error.what());
+    }
   };
-  try {
-    if (has_changed(revoked_stamp_, {files_.revoked})) {
-      *revoked_ = load_revoked(files_.revoked);
-      spdlog::info("{} certificates are revoked now", revoked_->size());
+  follow(revoked_stamps_, {files_.revoked}, [&] {
+    *revoked_ = load_revoked(files_.revoked);
+    spdlog::info("{} certificates are revoked now", revoked_->size());
+  });
+  follow(context_stamps_, {files_.authority, files_.certificate, files_.key}, [&] {
+    auto context = load_context(files_, revoked_.get());
+    const Identity holder = identity_in(SSL_CTX_get0_certificate(context.get()));
+    if (holder.name != identity_.name || holder.role != identity_.role ||
+        holder.rack != identity_.rack) {
+      throw Error(Error::kInvalid, "{} is for another name, role or rack",
+                  files_.certificate.string());
     }
-    if (has_changed(context_stamp_, {files_.authority, files_.certificate, files_.key})) {
-      auto context = load_context(files_, revoked_.get());
-      const Identity holder = identity_in(SSL_CTX_get0_certificate(context.get()));
-      if (holder.name != identity_.name || holder.role != identity_.role ||
-          holder.rack != identity_.rack) {
-        throw Error(Error::kInvalid, "{} is for another name, role or rack",
-                    files_.certificate.string());
-      }
-      context_ = std::move(context);
-      identity_.serial = holder.serial;
-      spdlog::info("loaded the new {}", files_.certificate.string());
-    }
-  } catch (const Error& error) {
-    spdlog::warn("keeping the TLS files that were loaded before: {}", error.what());
-  }
+    context_ = std::move(context);
+    identity_.serial = holder.serial;
+    spdlog::info("loaded the new {}", files_.certificate.string());
+  });
 }
 
 Identity peer_identity(const SSL* session) {

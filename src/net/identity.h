@@ -48,8 +48,13 @@ class Credentials {
  private:
   TlsFiles files_;
   Time last_look_ = now();
-  std::string context_stamp_;  // tells one version of the files from the next
-  std::string revoked_stamp_;
+  // A stamp tells one version of some files from the next.
+  struct Followed {
+    std::string loaded;
+    std::string reported;  // the last that failed to load
+  };
+  Followed context_stamps_;
+  Followed revoked_stamps_;
   std::unique_ptr<std::set<std::string>> revoked_;  // serial numbers; contexts point to it
   std::shared_ptr<SSL_CTX> context_;
   Identity identity_;

@@ -1,5 +1,7 @@
 #include <openssl/ssl.h>
 
+#include <sys/resource.h>
+
 #include <thread>
 
 #include "ca/authority.h"
@@ -96,6 +98,28 @@ TEST_F(CredentialsTest, BadFilesLeaveTheOldOnesInForce) {
     EXPECT_TRUE(host_.is_revoked(control_.identity()));
     EXPECT_EQ(shake_hands(host_, host_)->role, Role::kHost);
   }
+}
+
+TEST_F(CredentialsTest, AListThatCouldNotBeOpenedIsTriedAgain) {
+  authority_.revoke("c1");
+  let_files_be_noticed();
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  EXPECT_FALSE(host_.is_revoked(control_.identity()));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  let_files_be_noticed();
+  EXPECT_TRUE(host_.is_revoked(control_.identity()));
+}
+
+TEST_F(CredentialsTest, HalfALineHidesNoCertificateFromARevocation) {
+  const auto issued = [&] { return read_file(scratch_ / "pki/issued.txt"); };
+  scratch_.write("pki/issued.txt", "0123456789abcdef bo" + issued() + "01234567");
+  issue({"h1", Role::kHost, "r1"});
+  EXPECT_EQ(authority_.revoke("h1"), 2);
+  scratch_.write("pki/issued.txt", "0123 c1\r\n" + issued());
+  EXPECT_THAT([&] { authority_.revoke("c1"); }, Fails(Error::kCorrupt, "line 1 of"));
 }
 
 TEST_F(CredentialsTest, TheAuthorityGuardsItsOwnFiles) {

@@ -5,6 +5,7 @@ NFS back to root. The guest, which runs at its destination, can no longer write.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from machines import A, B, CONTROL, need, run, say
 
@@ -12,27 +13,29 @@ from machines import A, B, CONTROL, need, run, say
 def case(fleet, name="db", source=A, destination=B):
     fleet.start(source, name)
     say("before:", fleet.owners(name), "; count and failed writes:", fleet.count(name))
-    # libvirtd stands still from when it has saved the guest until the old copy's process has gone, or for 60 s. Then it is restarted.
+    # The read-only mount follows the source's last call to libvirtd before the handover.
     fleet.sh(
         source,
-        f"""cat >/root/strike <<'END'
-        qemu=$(cat /run/libvirt/qemu/{name}.pid); daemon=$(systemctl show -P MainPID libvirtd)
-        until [[ $(</run/libvirt/qemu/{name}.xml) == *perform3_done* ]]; do sleep 0.02; done; sleep 0.2; kill -STOP $daemon
-        sleep 1; kill -0 $qemu && touch /root/struck
-        timeout 60 tail --pid $qemu -f /dev/null; kill -KILL $daemon; systemctl restart libvirtd\nEND
-        rm -f /root/struck; systemd-run -q --collect bash /root/strike""",
+        f"""cp /run/libvirt/qemu/{name}.pid /root/qemu; systemctl show -P MainPID libvirtd >/root/daemon
+        cat >/root/strike <<'END'
+        until [[ $(</proc/self/mountinfo) == *{name}.raw* ]]; do sleep 0.02; done
+        kill -STOP $(</root/daemon); touch /root/struck\nEND
+        rm -f /root/struck; systemd-run -q --collect --nice=-20 bash /root/strike""",
     )
-    status, said = fleet.run(
-        CONTROL, f"gangway drain {source} --max-pause 20s | tail -n 3; exit ${{PIPESTATUS[0]}}"
+    command = f"gangway drain {source} --max-pause 20s | tail -n 3; exit ${{PIPESTATUS[0]}}"
+    drain = ThreadPoolExecutor().submit(fleet.run, CONTROL, command, 600)
+    need(lambda: fleet.run(source, "test -e /root/struck")[0] == 0, 300, "the save")
+    need(lambda: "running" in fleet.state(destination, name), 60, "the handover, in spite of that")
+    if fleet.run(source, "kill -0 $(</root/qemu)")[0] != 0:
+        raise RuntimeError("libvirtd was stopped too late")
+    # libvirtd stands still until the old copy's process has gone, or for 60 s. Then it is restarted.
+    fleet.sh(
+        source,
+        """timeout 60 tail --pid $(</root/qemu) -f /dev/null || true
+        kill -KILL $(</root/daemon); systemctl restart libvirtd""",
     )
+    status, said = drain.result()
     say("the drain's status:", status, "\n" + said)
-    print(
-        fleet.run(source, "journalctl -o cat -u gangwayd | grep -E 'moved to|instead' | tail -n 3")[
-            1
-        ]
-    )
-    if fleet.listed(name)[0] != destination or fleet.run(source, "test -e /root/struck")[0] != 0:
-        raise RuntimeError("the guest did not move, or libvirtd was stopped too late")
     need(lambda: "paused" not in fleet.state(source, name), 120, "the old copy to end")
     time.sleep(5)
     writes = fleet.writes(name)

@@ -19,13 +19,15 @@ def strike_one_move(fleet, name, source, destination):
         systemctl restart libvirtd; touch /root/struck\nEND
         rm -f /root/struck; systemd-run -q --collect bash /root/strike""",
     )
+    watch = f"while sleep 0.5; do stat -c %U /srv/vms/{name}.raw; done >/root/owners & echo $!"
+    watcher = fleet.sh(CONTROL, watch)
     status, said = fleet.run(
         CONTROL,
-        f"""while sleep 0.5; do stat -c %U /srv/vms/{name}.raw; done >/root/owners &
-        gangway drain {source} --max-pause 20s | tail -n 2; status=${{PIPESTATUS[0]}}; kill $!; gangway uncordon {source} >/dev/null; exit $status""",
+        f"gangway drain {source} --max-pause 20s | tail -n 2; status=${{PIPESTATUS[0]}}; gangway uncordon {source} >/dev/null; exit $status",
         400,
     )
     need(lambda: fleet.run(destination, "test -e /root/struck")[0] == 0, 100, "the restart")
+    fleet.sh(CONTROL, f"kill {watcher}")
     say("the drain's status:", status, ";", said.replace("\n", " "))
     say(
         "the disk's owners, in turn:",

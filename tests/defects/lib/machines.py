@@ -1,12 +1,12 @@
 """Whole Debian 12 machines under software emulation, with systemd, AppArmor and NFS as Debian
 ships them.
 
-`control-1` is the control host, the administrator's machine and the NFS server. A and B run
-domains. They are joined only to each other. The first run builds the machines' disk in
-GANGWAY_STOCK_BASE (about 3 minutes and 2 GB; it needs mmdebstrap). Later runs reuse it. The
-package is made from the build with cpack, unless GANGWAY_DEB names one. GANGWAY_STOCK_KERNEL is
-6.1 (the default) or 6.12. With NO_RELABEL=1, libvirt is told to leave the owners of the disks
-alone. That is a control.
+The machine `control-1` is the NFS server, and A and B run domains. They are joined only to each
+other. The control host's daemons and the client run outside them, in their network namespace. The
+first run builds the machines' disk in GANGWAY_STOCK_BASE (about 3 minutes and 2 GB; it needs
+mmdebstrap). Later runs reuse it. The package is made of the programs in GANGWAY_BIN and the files
+in packaging/. GANGWAY_STOCK_KERNEL is 6.1 (the default) or 6.12. With NO_RELABEL=1, libvirt is
+told to leave the owners of the disks alone. That is a control.
 """
 
 import concurrent.futures
@@ -14,6 +14,7 @@ import contextlib
 import ctypes
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -30,6 +31,12 @@ BASE = Path(os.environ.get("GANGWAY_STOCK_BASE", SCRATCH / "gangway-stock-base")
 NO_RELABEL = bool(os.environ.get("NO_RELABEL"))
 CONTROL, A, B = "control-1", "r01-h01", "r02-h01"
 ADDRESS = {CONTROL: "10.9.0.1", A: "10.9.0.11", B: "10.9.0.21"}
+SERVER, OUTSIDE = ADDRESS[CONTROL], "10.9.0.254"
+PROGRAMS, PACKAGING = (
+    Path(os.environ.get("GANGWAY_BIN", TREE / "build/bin")).resolve(),
+    TREE / "packaging",
+)
+LOCAL = rf"""sed -E '/^control-[23]/d; s/, "10\.0\.0\.[23]:[0-9]+"//g; s/10\.0\.0\.1/{OUTSIDE}/; s/^(data_dir.*)/\1\nfailure_timeout = "10s"/'"""
 PACKAGES = (
     "systemd,systemd-sysv,dbus,udev,apparmor,libvirt-daemon-system,libvirt-clients,qemu-system-x86,qemu-utils,ovmf,swtpm,swtpm-tools,"
     "nfs-kernel-server,nfs-common,etcd-server,python3,iproute2,nftables,procps,attr,strace,kmod"
@@ -155,6 +162,8 @@ def say(*words):
 
 
 class Fleet:
+    has_apparmor = True  # for QEMU. Its profile is slow to compile.
+
     def __init__(self, folder, kernel=None):
         self.folder, self.kernel = Path(folder), kernel or os.environ.get(
             "GANGWAY_STOCK_KERNEL", "6.1"
@@ -187,6 +196,9 @@ class Fleet:
     def power_on(self, name):
         number, emulator = int(ADDRESS[name].split(".")[-1]), BASE / "emulator"
         (image,) = (BASE / self.kernel).glob("boot/vmlinuz-*")
+        # Otherwise the kernel falls back to the HPET, and each look at the clock takes QEMU's lock.
+        bogomips = re.search(r"bogomips\s*: ([\d.]+)", Path("/proc/cpuinfo").read_text())[1]
+        clock = f"no_timer_check tsc=reliable tsc_early_khz={round(500 * float(bogomips))}"
         self.spawn(
             name,
             "nsenter",
@@ -206,7 +218,7 @@ class Fleet:
             "-accel",
             "tcg,thread=multi,tb-size=512",
             "-cpu",
-            "max,la57=off,svm=off",
+            "Westmere",
             "-smp",
             2,
             "-m",
@@ -218,7 +230,7 @@ class Fleet:
             "-initrd",
             BASE / self.kernel / "initrd",
             "-append",
-            f"console=ttyS0 mitigations=off no_timer_check loglevel=4 name={name} address={ADDRESS[name]}",
+            f"console=ttyS0 mitigations=off {clock} init_on_alloc=0 loglevel=4 name={name} address={ADDRESS[name]}",
             "-chardev",
             f"file,id=c,append=on,path={self.folder}/{name}.console",
             "-serial",
@@ -237,6 +249,8 @@ class Fleet:
 
     def run(self, name, text, seconds=300):
         """The exit status and the output. The status is None if the machine did not answer."""
+        if name == CONTROL and re.match(r"(timeout \d+ )?gangway ", text):
+            return self.outside(text, seconds)
 
         def connect():
             with open(f"/proc/{self.pid('network')}/ns/net") as namespace:
@@ -267,15 +281,19 @@ class Fleet:
             f"{name} to boot",
         )
 
-    def up(self, export="rw,no_root_squash,no_subtree_check", mount="defaults"):
+    def up(self):
         build_base()
-        (self.folder / "share").mkdir(parents=True)
-        deb = os.environ.get("GANGWAY_DEB")
-        if not deb:
-            host_shell(f"cpack --config {TREE}/build/CPackConfig.cmake -B {self.folder}/package")
-            (deb,) = (self.folder / "package").glob("*.deb")
-        shutil.copy(deb, self.folder / "share/gangway.deb")
-        shutil.copytree(BASE / "debs", self.folder / "share", dirs_exist_ok=True)
+        shutil.copytree(BASE / "debs", self.folder / "share")
+        host_shell(
+            f"""p={PACKAGING}; mkdir tree; cd tree
+            mkdir -p DEBIAN usr/bin usr/lib/systemd/system usr/lib/sysusers.d usr/share/gangway etc/gangway
+            for each in gangway gangwayd; do strip -o usr/bin/$each {PROGRAMS}/$each; done
+            cp $p/systemd/* usr/lib/systemd/system; cp $p/gangway.sysusers usr/lib/sysusers.d/gangway.conf
+            cp $p/examples/* usr/share/gangway; cp $p/debian/p* DEBIAN; chmod -R go+rX .
+            printf 'Package: gangway\\nVersion: 0\\nArchitecture: amd64\\nMaintainer: none\\nDescription: test\\n' >DEBIAN/control
+            cd ..; dpkg-deb -Znone -b tree share/gangway.deb; rm -r tree""",
+            cwd=self.folder,
+        )
         self.spawn("network", "unshare", "-n", "bash", "-c", f"exec -a {self.folder} sleep 7200")
         need(
             lambda: os.readlink(f"/proc/{self.pid('network')}/ns/net")
@@ -284,11 +302,10 @@ class Fleet:
             "the namespace",
         )
         taps = "".join(
-            f"ip tuntap add tap{n} mode tap; ip link set tap{n} master lan up;"
-            for n in (a.split(".")[-1] for a in ADDRESS.values())
+            f"ip tuntap add tap{n} mode tap; ip link set tap{n} master lan up;" for n in (1, 11, 21)
         )
-        host_shell(
-            f"nsenter -n -t {self.pid('network')} sh -ec 'ip link add lan type bridge; ip address add 10.9.0.254/24 dev lan; ip link set lan up; {taps}'"
+        self.outside(
+            f"ip link add lan type bridge; ip address add {OUTSIDE}/24 dev lan; ip link set lan up; {taps}"
         )
         for name in ADDRESS:
             host_shell(
@@ -296,45 +313,88 @@ class Fleet:
             )
             self.power_on(name)
         each(self.wait_for_boot, ADDRESS)
-        each(lambda name: self.sh(name, "dpkg -i /mnt/*.deb"), ADDRESS)
-        # From here on as docs/setup.md says, with one control host, one replica, and patience.
-        keys = self.sh(
+        each(lambda name: self.sh(name, "dpkg -i /mnt/*.deb"), (A, B))
+        self.sh(
             CONTROL,
-            f"""echo '/srv/vms 10.9.0.0/24({export})' >/etc/exports; systemctl enable -q --now nfs-server
-            cd /root; {{ gangway certs init pki; gangway certs issue pki --role control control-1={ADDRESS[CONTROL]}; gangway certs issue pki --role admin alice
-            gangway certs issue pki --role host --rack r01 {A}; gangway certs issue pki --role host --rack r02 {B}; }} >/dev/null
-            tar -cC pki --exclude '*ca.key' . | base64 -w0""",
+            """printf '[nfsd]\\ngrace-time=10\\n' >/etc/nfs.conf.d/short.conf
+            echo '/srv/vms 10.9.0.0/24(rw,no_root_squash,no_subtree_check)' >/etc/exports; systemctl enable -q --now nfs-server""",
         )
+        self.set_up()
 
-        def set_up(name):
-            local = r"""sed -E '/^control-[23]/d; s/, "10\.0\.0\.[23]:[0-9]+"//g; s/10\.0\.0\.1/10.9.0.1/; s/^(data_dir.*)/\1\nfailure_timeout = "10s"/'"""
+    def set_up(self):
+        """As docs/setup.md says, with one control host, one replica, and patience."""
+        keys = self.outside(
+            f"""set -e; ip link set lo up; gangway certs init pki >/dev/null; cd pki
+            for each in 'control control-1={OUTSIDE}' 'admin alice' 'host --rack r01 {A}' 'host --rack r02 {B}'; do
+              gangway certs issue . --role $each >/dev/null; done
+            {LOCAL} {PACKAGING}/examples/client.toml >client.toml
+            {LOCAL} {PACKAGING}/examples/control.toml | sed 's/^copies = 2/copies = 1/; s|/var/lib/gangway-control|{self.folder}/control|' >control.toml
+            mkdir ../control; tar -c ca.pem revoked.pem r0* | base64 -w0"""
+        )[1]
+        for name, words in (("store", ["store"]), ("coordinator", [])):
+            own_run = [
+                "unshare",
+                "-m",
+                "sh",
+                "-c",
+                'mount -t tmpfs run /run && mkdir /run/gangway-store && exec "$@"',
+                "-",
+            ]
+            self.spawn(
+                name,
+                "nsenter",
+                "-n",
+                "-t",
+                self.pid("network"),
+                *own_run,
+                PROGRAMS / "gangwayd",
+                *words,
+                "--config",
+                self.folder / "pki/control.toml",
+            )
+
+        def set_up_host(name):
             self.sh(
                 name,
-                f"cd /etc/gangway; echo {keys} | base64 -d | tar -x --wildcards ./ca.pem ./revoked.pem './{name}.*'"
-                + " './alice.*'" * (name == CONTROL),
-            )
-            if name == CONTROL:
-                return self.sh(
-                    name,
-                    f"""cd /etc/gangway; chown gangway control-1.key; {local} /usr/share/gangway/client.toml >client.toml
-                    {local} /usr/share/gangway/control.toml | sed 's/^copies = 2/copies = 1/' >control.toml
-                    gangwayd --config /etc/gangway/control.toml --check; systemctl enable -q --now gangway-store gangway-control; sync""",
-                )
-            self.sh(
-                name,
-                f"""echo '{ADDRESS[CONTROL]}:/srv/vms /srv/vms nfs {mount} 0 0' >>/etc/fstab; systemctl daemon-reload; systemctl start srv-vms.mount
-                {local} /usr/share/gangway/host.toml | sed 's/r01-h01/{name}/; s/"r01"/"{name[:3]}"/; s/10.1.0.1/{ADDRESS[name]}/; s/160GiB/1GiB/' >/etc/gangway/host.toml
-                {"" if NO_RELABEL else "#"} sed -i 's|^# allow = .*|allow = ["source/seclabel"]|' /etc/gangway/host.toml
-                gangwayd --config /etc/gangway/host.toml --check; systemctl enable -q --now gangwayd
-                until test -e /etc/libvirt/hooks/qemu.d/gangway-move; do sleep 1; done; systemctl restart libvirtd; virsh capabilities >/dev/null; sync""",
+                f"""cd /etc/gangway; echo {keys} | base64 -d | tar -x; mv {name}.pem host.pem; mv {name}.key host.key; rm r0*
+                {LOCAL} /usr/share/gangway/host.toml | sed 's/10.1.0.1/{ADDRESS[name]}/; s/160GiB/1GiB/' >host.toml
+                {"#" * self.has_apparmor} echo 'security_driver = "none"' >>/etc/libvirt/qemu.conf; systemctl restart libvirtd
+                gangwayd --config host.toml --check; systemctl enable -q --now gangwayd
+                until test -e /etc/libvirt/hooks/qemu.d/gangway-move; do sleep 1; done; virsh capabilities >/dev/null; sync""",
             )
 
-        each(set_up, ADDRESS)
-        need(lambda: "2 of 2 live" in self.run(CONTROL, "gangway status")[1], 120, "the hosts")
-        # A new NFS server grants no lock during its grace period.
-        self.sh(A, "touch /srv/vms/.lock 2>/dev/null && flock /srv/vms/.lock true || true")
+        each(set_up_host, (A, B))
+        need(lambda: "2 of 2 live" in self.outside("gangway status")[1], 120, "the hosts")
+
+    def outside(self, text, seconds=300):
+        settings = {
+            "PATH": f"{PROGRAMS}:{os.environ['PATH']}",
+            "GANGWAY_CONFIG": f"{self.folder}/pki/client.toml",
+        }
+        words = [
+            "nsenter",
+            "-n",
+            "-t",
+            str(self.pid("network")),
+            "timeout",
+            str(seconds),
+            "bash",
+            "-c",
+            text,
+        ]
+        done = subprocess.run(
+            words,
+            cwd=self.folder,
+            env=os.environ | settings,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+        return done.returncode, done.stdout.strip()
 
     def down(self):
+        for name in filter(self.is_on, ("store", "coordinator")):
+            os.killpg(self.pid(name), signal.SIGKILL)
         for name in (*ADDRESS, "network"):
             self.cut_power(name)
         if not os.environ.get("KEEP"):
@@ -403,11 +463,11 @@ class Fleet:
         return self.run(host, f"journalctl -o cat --no-pager -n {lines} -u {unit} | cut -c1-420")[1]
 
 
-def run(case, **options):
+def run(case):
     """`case` returns whether the defect shows, and the verdict."""
     fleet = Fleet(tempfile.mkdtemp(prefix="stock-", dir=SCRATCH))
     try:
-        fleet.up(**options)
+        fleet.up()
         shows, verdict = case(fleet)
         print("DEFECT:" if shows else "RIGHT:", verdict)
         status = int(bool(shows))

@@ -9,7 +9,6 @@ import json
 import subprocess
 from pathlib import Path
 
-import libvirt
 import pytest
 from domains import Fleet, disk
 from gangway_lab import processes
@@ -109,13 +108,10 @@ def test_the_destinations_copy_dies_and_then_the_sources(lab):
     wait_for(lambda: fleet.running().get("web", SOURCE) != SOURCE)
     guest.assert_kept_its_disk()
 
-    # The labels that it has got do not stop the next drain, and are not in its definition.
     lab.gangway("uncordon", "r01")
     fleet.drain("r02")
     guest.assert_kept_its_disk()
-    back = fleet.domain(fleet.running()["web"], "web")
-    assert "<seclabel model='dac' relabel='no'/>" in back.XMLDesc()
-    assert "seclabel model" not in back.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    assert "seclabel model" not in fleet.domain(fleet.running()["web"], "web").XMLDesc()
 
 
 def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):

@@ -12,6 +12,7 @@
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
+#include "libvirt/storage/owners.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -110,6 +111,8 @@ Set Needs::of(pugi::xml_node domain) {
     needs.insert((written ? "write " : "read ") + path.string());
   }
   needs.merge(ceph_needs_of(domain));
+  if (const std::string user = user_of_files(connection_, domain, domain); !user.empty())
+    needs.insert("user " + user);
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
@@ -175,6 +178,7 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "vacant") return why_not_vacant(word(words));
   if (uint64_t page = 0, bytes = 0; kind == "huge" && words >> page >> bytes)
     return why_no_huge_pages(page, bytes);
+  if (kind == "user") return why_user_differs(connection_, word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "ceph") return ceph_.why_unmet(connection_, words, allowed_);
   if (kind == "model") return why_no_model(words);

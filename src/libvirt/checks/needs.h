@@ -9,6 +9,7 @@
 //                      "unknown" if the host has no such domain
 //   listed PATH        guests.allow lets it write there, since its host cannot show that it can
 //   huge PAGE BYTES    a pool of that much memory, in huge pages of PAGE bytes
+//   user ID            its QEMUs run as that user
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
 // So is each access of access.h, and each need of foresight.h and ceph.h.

@@ -23,6 +23,7 @@
 #include "libvirt/migration/instances.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/old_labels.h"
 #include "libvirt/migration/phases.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/tpm.h"
@@ -86,6 +87,7 @@ class Host final : public guest::DomainHost {
   }
   std::unique_ptr<guest::Vmm> receive(const proto::GuestDefinition& definition,
                                       const Path& directory, std::string_view offer) override {
+    install_hook();  // it guards the disks from the start of the new QEMU on
     const auto use = use_placeholder(definition.libvirt().uuid());
     return receive_instance(prepared_.added_to(settings_, definition.libvirt().uuid()), definition,
                             directory, offer);
@@ -177,7 +179,10 @@ class Host final : public guest::DomainHost {
 
   std::string check_destination_xml(const std::string& uuid, const std::string& xml,
                                     proto::SavedDomain& saved) override {
-    const auto begin = [=](virConnectPtr to) { return as_offered(get_domain(to, uuid), xml); };
+    const auto begin = [=](virConnectPtr to) {
+      const DomainHandle domain = get_domain(to, uuid);
+      return as_offered(domain, without_old_labels(domain, xml));
+    };
     std::string checked = connection_.call("comparing the hardware", uuid, begin);
     pack_xml(checked, saved);
     return checked;

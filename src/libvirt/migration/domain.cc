@@ -6,6 +6,7 @@
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/resuming.h"
+#include "libvirt/migration/spare_mark.h"
 #include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/qemu/ram_blocks.h"
 
@@ -14,10 +15,7 @@ namespace {
 
 constexpr char kImageIsReplaced[] = "one of its images has been replaced or deleted";
 
-// The source locks its own libvirt out of the disks' owners. The destination does so too for a
-// while, since what ends the source's QEMU may end its daemon as well.
 constexpr Duration kUntilUnlocked = std::chrono::years(1);
-constexpr Duration kWhileTheSourceEnds = 1min;
 constexpr Duration kLongerThanAHandover = 1s;  // so that an ordinary move asks libvirt nothing more
 
 }  // namespace
@@ -31,13 +29,18 @@ Domain::Domain(const guest::Settings& settings, const proto::GuestDefinition& de
       notes_(notes_of(directory)),
       latch_(settings.libvirt_uri, uuid_, process, notes_),
       owners_at_source_(notes_ / kOwnersAtSource),
-      owners_at_destination_(notes_ / kOwnersAtDestination),
       memory_(process, find_large_blocks(process), settings.track_writes),
       images_(notes_, domain_, process),
       outgoing_(settings.libvirt_uri, domain_, memory_, with_annex_, directory, images_),
       idle_job_(settings.libvirt_uri, uuid_, domain_.name(), process) {
-  outgoing_.on_saved = [this] { idle_job_.keep(now() + kLongerThanAHandover); };
-  outgoing_.on_cancel = [this] { idle_job_.release(); };
+  outgoing_.on_saved = [this] {
+    idle_job_.keep(now() + kLongerThanAHandover);
+    mark_as_spare(uuid_, owners_at_source_.paths());
+  };
+  outgoing_.on_cancel = [this] {
+    idle_job_.release();
+    remove_spare_mark(uuid_);
+  };
   if (hold_.exists() && outgoing_.has_begun()) left_held_at_ = hold_.began_at();
 }
 
@@ -68,7 +71,7 @@ void Domain::resume() {
   if (is_held() && !images_.put_back()) hold_.begin(/*was_running=*/false);
   outgoing_.cancel();
   if (!is_held()) return;
-  protect_files();
+  owners_at_source_.unlock();
   const auto resume = [held_at = left_held_at_](const DomainHandle& domain) {
     if (!held_at || !was_suspended_since(domain, *held_at)) resume_if_paused(domain);
   };
@@ -101,7 +104,6 @@ void Domain::settle_images() {
 }
 
 std::string Domain::finish_arrival() {
-  protect_files();
   try {
     if (!images_.put_back()) throw Error(Error::kConflict, "{}", kImageIsReplaced);
     incoming_->finish();
@@ -125,6 +127,7 @@ std::string Domain::resume_arrival() {
         [uuid = uuid_](virConnectPtr to) { return resume_or_tell_why_not(get_domain(to, uuid)); });
     if (!refusal.empty()) return refusal;
     resumed_at_ = now();
+    remove_spare_mark(uuid_);
     settle_images();
     hold_.end();
   }
@@ -156,17 +159,11 @@ void Domain::stay_suspended() {
   if (is_held()) hold_.begin(/*was_running=*/false);
 }
 
-// For a copy that is about to become the guest.
-void Domain::protect_files() {
-  owners_at_source_.unlock();
-  owners_at_destination_.lock_until_asked(kWhileTheSourceEnds);
-  std::filesystem::remove(notes_ / kOwnersAtDestination);
-}
-
 void Domain::leave_to_administrator() {
   allow_resume();
   idle_job_.release();
   outgoing_.abandon();
+  remove_spare_mark(uuid_);
   has_tried_latch_ = false;
 }
 
@@ -231,7 +228,6 @@ bool Domain::has_other_memory() { return !why_blocks_are_unmovable(memory_).empt
 // A domain that is held or arriving shares its disks with an instance on another host. A plain
 // destroy would take them away from that, since libvirt restores their owners and labels.
 void Domain::destroy() {
-  owners_at_destination_.unlock();
   images_.settle();
   if (is_held() && owners_at_source_.has_files()) return end_copy_that_owns_disks();
   try {
@@ -261,7 +257,7 @@ void Domain::confirm() {
 void Domain::end_copy_that_owns_disks() {
   try {
     if (is_alive()) {
-      owners_at_source_.let_libvirt_in();  // Confirm leaves the owners on shared storage alone
+      owners_at_source_.unlock();  // Confirm leaves the owners on shared storage alone
       confirm();
     }
     owners_at_source_.lock(kUntilUnlocked);

@@ -53,7 +53,6 @@ class Domain final : public guest::Vmm {
   void end_copy_that_owns_disks();
   void confirm();
   void allow_resume();
-  void protect_files();
   void settle_images();
 
   Connection& connection_;
@@ -65,7 +64,6 @@ class Domain final : public guest::Vmm {
   const ArrivalNote arrival_{notes_};
   const ResumeLatch latch_;
   OwnerLock owners_at_source_;
-  OwnerLock owners_at_destination_;
   guest::ProcessMemory memory_;
   DomainMemory with_annex_{memory_, notes_ / "annex"};
   const ImageLinks images_;

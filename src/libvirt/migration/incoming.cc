@@ -15,6 +15,7 @@
 #include "libvirt/connection/xml.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/migration/spare_mark.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
@@ -44,6 +45,22 @@ Allowed allowed_to_sender(const guest::Settings& settings, const proto::LibvirtD
 void throw_if_refused(const std::string& uuid) {
   if (const std::string reason = why_refused_lately(mark_of(uuid)); !reason.empty())
     throw Error(Error::kNoRoom, "the destination {}", reason);
+}
+
+// Returns the files that the source's QEMU uses too. It throws if this host would take them away.
+std::vector<Path> find_shared_files(const guest::Settings& settings,
+                                    const proto::LibvirtDomain& domain, const std::string& checked,
+                                    const proto::DomainOffer& offer) {
+  const auto work = [checked, live_xml = offer.live_xml()](virConnectPtr to) {
+    const pugi::xml_document xml = parse_xml(checked);
+    const pugi::xml_document live = parse_foreign_xml(live_xml.empty() ? checked : live_xml);
+    const std::string reason =
+        why_user_differs(to, user_of_files(to, live.child("domain"), xml.child("domain")));
+    if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
+    return paths_at_risk(to, xml.child("domain"));
+  };
+  return Connection::shared(settings.libvirt_uri)
+      .call("looking at its disks' owners", domain.uuid(), work);
 }
 
 std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
@@ -78,15 +95,7 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
   if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {
     replace_unsynced_file(notes / kNewNvram, nvram.native());
   }
-  const std::string labelled =
-      Connection::shared(settings.libvirt_uri)
-          .call("looking at its disks' owners", domain.uuid(),
-                [checked, list = notes / kOwnersAtDestination](virConnectPtr to) {
-                  const pugi::xml_document copy = parse_xml(checked);
-                  OwnerLock::note(to, copy.child("domain"), list);
-                  leave_owners_alone(to, copy.child("domain"));
-                  return print_xml(copy.child("domain"));
-                });
+  const std::vector<Path> shared_files = find_shared_files(settings, domain, checked, offer);
   variables::expect(notes, checked, allowed);
   if (offer.autostart()) {
     Connection::shared(settings.libvirt_uri)
@@ -95,12 +104,15 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
   }
   ArrivalNote(notes).write_never_ran();
   replace_unsynced_file(notes / kPreparing, "");
+  mark_as_spare(domain.uuid(), shared_files);
   try {
     auto job = std::make_unique<DestinationJob>(settings.libvirt_uri, domain.uuid(), domain.name(),
-                                                labelled, checked_cookie(offer.cookie()));
+                                                checked, checked_cookie(offer.cookie()));
     std::filesystem::remove(notes / kPreparing);
     return job;
   } catch (const Error& error) {
+    if (error.kind() != Error::kUnknown && !read_status(domain.name()).first_child())
+      remove_spare_mark(domain.uuid());
     if (note_refusal(mark_of(domain.uuid()), error))
       throw Error(Error::kNoRoom, "{}", error.what());
     if (error.kind() != Error::kUnknown ||

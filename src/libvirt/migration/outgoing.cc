@@ -9,6 +9,7 @@
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/offered_xml.h"
+#include "libvirt/migration/old_labels.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
 #include "libvirt/qemu/display.h"
@@ -68,7 +69,8 @@ std::string Outgoing::begin() {
   if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
   offered_xml_ = hardware_of(xml);
   proto::DomainOffer offer;
-  offer.set_live_xml(OwnerLock::note_at_source(uri_, uuid_, notes_));
+  offer.set_live_xml(
+      without_old_labels(uri_, uuid_, OwnerLock::note_at_source(uri_, uuid_, notes_)));
   link_tag_ = random_id();
   offer.set_link_tag(link_tag_);
   disks_.add_to(offer);
@@ -76,7 +78,7 @@ std::string Outgoing::begin() {
   stalls_.check();  // or the destination's QEMU would hang as it opens them
   *offer.mutable_variables() = variables::copy_of(offered_xml_);
   offered_variables_ = offer.variables().content();
-  offer.set_xml(managers_xml_.to_offer(uri_, uuid_, xml));
+  offer.set_xml(managers_xml_.to_offer(uri_, uuid_, without_old_labels(uri_, uuid_, xml)));
   offer.set_cookie(cookie);
   offer.set_autostart(is_autostart_parked(name_));
   return offer.SerializeAsString();

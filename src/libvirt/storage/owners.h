@@ -4,9 +4,9 @@
 // through its migration calls, it gives them back to root. In a move two hosts have the same files,
 // and NFS checks the owner at each write, so the other copy's writes would then fail.
 //
-// The arriving copy gets labels with which libvirt leaves those files alone. The source's copy runs
-// already, and cannot get them. So its libvirt is locked out while that copy is spare. The
-// lock is for where the mounts of migration/read_only_mounts.h cannot be made.
+// Each end marks its copy while that is spare: see migration/spare_mark.h. From the handover on the
+// guest may run elsewhere, so the source also has migration/read_only_mounts.h, which needs no
+// hook, and the lock below, which needs no mount.
 #pragma once
 
 #include <mutex>
@@ -19,10 +19,16 @@ namespace gangway::libvirt {
 
 // ---- For the work of a Connection's call
 
-// Adds the labels to the XML of an arriving domain.
-void leave_owners_alone(virConnectPtr connection, pugi::xml_node domain);
+// The files that libvirt would give to root if a QEMU with this XML ended.
+std::vector<Path> paths_at_risk(virConnectPtr connection, pugi::xml_node domain);
 
-// Removes the labels that leave_owners_alone() has put on backing files. They ask for no more than
+// The id of the user whom a running domain's files must stay with. Empty if libvirt has given none
+// of them to its host's user for QEMU. `live` has its labels, and `domain` names its files.
+std::string user_of_files(virConnectPtr connection, pugi::xml_node live, pugi::xml_node domain);
+// Completes "the host ...". This libvirt would take the files from that user as it starts a QEMU.
+std::string why_user_differs(virConnectPtr connection, const std::string& user);
+
+// Removes the labels that earlier releases have put on backing files. They ask for no more than
 // this libvirt does to a backing file that has no label.
 void remove_own_backing_labels(virConnectPtr connection, pugi::xml_node domain);
 
@@ -35,9 +41,7 @@ class OwnerLock {
   explicit OwnerLock(Path list) : list_(std::move(list)) {}
   ~OwnerLock() { unlock(); }
 
-  // These list the files of the source's XML. The first is for the work of a Connection's call.
-  // The second returns the domain's live XML.
-  static void note(virConnectPtr connection, pugi::xml_node domain, const Path& list);
+  // Lists the files of the domain, and returns its live XML.
   static std::string note_at_source(const std::string& uri, const std::string& uuid,
                                     const Path& directory);
   bool has_files() const;
@@ -46,24 +50,17 @@ class OwnerLock {
   // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
   // It puts back any that has changed. It waits only briefly for storage that does not answer.
   void lock(Duration how_long);
-  void lock_until_asked(Duration at_most);  // by another host's let_libvirt_in()
-  // Ends this lock, and the other host's, until the next call. Whenever a domain ends, libvirt also
-  // waits 10 s for the lock of each disk in turn, and most calls about other domains wait with it.
-  void let_libvirt_in();
   void unlock();
 
  private:
   struct Locker;
-
-  void hold(off_t byte, Duration how_long, bool gives_way);
 
   const Path list_;
   std::mutex mutex_;  // for the next
   std::shared_ptr<Locker> locker_;
 };
 
-// The lists in an instance's directory.
+// The list in an instance's directory.
 inline constexpr char kOwnersAtSource[] = "owners-at-source";
-inline constexpr char kOwnersAtDestination[] = "owners-at-destination";
 
 }  // namespace gangway::libvirt

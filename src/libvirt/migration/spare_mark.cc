@@ -1,0 +1,48 @@
+#include "libvirt/migration/spare_mark.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// A mark is the folder UUID, with a symbolic link to each file. The hook lists its own mounts
+// likewise in UUID.mounted, so the domain's next start removes any that a dying libvirtd has left.
+constexpr char kMarks[] = "/run/libvirt/gangway-spare";
+
+constexpr char kScript[] = R"sh(mark="{}/${{uuid:-unknown}}"
+if [ "$2" = stopped ]; then
+  for file in "$mark"/*; do
+    [ -f "$file" ] && [ -w "$file" ] && mkdir -p "$mark.mounted" &&
+      mount -n --bind -o ro "$file" "$file" && cp -P "$file" "$mark.mounted"
+  done
+elif [ -d "$mark.mounted" ]; then
+  umount -n --lazy "$mark.mounted"/*
+  rm -r "$mark.mounted"
+fi
+[ "$2" != release ] || [ ! -d "$mark" ] || rm -r "$mark")sh";
+
+}  // namespace
+
+void mark_as_spare(const std::string& uuid, const std::vector<Path>& files) {
+  if (files.empty()) return;
+  remove_spare_mark(uuid);
+  const Path mark = Path(kMarks) / uuid;
+  ::mkdir(kMarks, 0700);
+  ::mkdir(mark.c_str(), 0700);
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (::symlink(files[i].c_str(), (mark / std::to_string(i)).c_str()) != 0)
+      throw system_error("writing " + mark.string());
+  }
+}
+
+void remove_spare_mark(const std::string& uuid) {
+  std::error_code ignored;  // a mark that stays only keeps the files with QEMU's user, once
+  std::filesystem::remove_all(Path(kMarks) / uuid, ignored);
+}
+
+std::string script_for_spare_marks() { return fmt::format(kScript, kMarks); }
+
+}  // namespace gangway::libvirt

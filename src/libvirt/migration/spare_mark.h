@@ -1,0 +1,23 @@
+// Marks this host's copy of a domain as the spare one of a move, so that libvirt leaves the owners
+// of its files alone when that copy ends. See storage/owners.h.
+//
+// libvirt runs its hooks just before it gives the files back, and again just after. In between,
+// Gangway's hook has each file of a marked domain mounted onto itself, read-only, and libvirt
+// passes over such a file. That needs no daemon, and changes nothing in the domain.
+//
+// The hook removes the mark with the copy. Any thread may call. No call touches the files' storage.
+#pragma once
+
+#include <vector>
+
+#include "base/file.h"
+
+namespace gangway::libvirt {
+
+void mark_as_spare(const std::string& uuid, const std::vector<Path>& files);  // throws Error
+void remove_spare_mark(const std::string& uuid);
+
+// The lines of the hook that heed the mark. They need libvirt's arguments, and $uuid.
+std::string script_for_spare_marks();
+
+}  // namespace gangway::libvirt

@@ -180,8 +180,7 @@ class Host final : public guest::DomainHost {
   std::string check_destination_xml(const std::string& uuid, const std::string& xml,
                                     proto::SavedDomain& saved) override {
     const auto begin = [=](virConnectPtr to) {
-      const DomainHandle domain = get_domain(to, uuid);
-      return as_offered(domain, without_old_labels(domain, xml));
+      return as_offered(get_domain(to, uuid), novas_without_old_labels(xml));
     };
     std::string checked = connection_.call("comparing the hardware", uuid, begin);
     pack_xml(checked, saved);

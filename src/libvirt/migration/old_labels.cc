@@ -1,8 +1,7 @@
 #include "libvirt/migration/old_labels.h"
 
-#include "ledger/rules/domains.h"
+#include "libvirt/connection/connection.h"
 #include "libvirt/connection/xml.h"
-#include "libvirt/inventory/description.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -20,30 +19,35 @@ bool is_defined_without_labels(const pugi::xpath_node& owner, pugi::xml_node def
   });
 }
 
-}  // namespace
-
-std::string without_old_labels(const DomainHandle& domain, const std::string& xml) {
-  const pugi::xml_document document = parse_xml(xml);
-  const bool is_novas =
-      read_definition(document.child("domain")).libvirt().manager() == ledger::kNova;
-  pugi::xml_document definition;
-  if (check(virDomainIsPersistent(domain.get())) != 0)
-    definition = parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE));
-  bool is_changed = false;
-  for (const pugi::xpath_node& owner : document.select_nodes(kOwners)) {
-    if (!is_novas && !is_defined_without_labels(owner, definition)) continue;
-    for (const pugi::xpath_node& label : owner.node().select_nodes(kLabels))
-      is_changed |= label.parent().remove_child(label.node());
-  }
-  return is_changed ? print_xml(document.child("domain")) : xml;
+void remove_labels(pugi::xml_node within) {
+  for (const pugi::xpath_node& label : within.select_nodes(kLabels))
+    label.parent().remove_child(label.node());
 }
+
+}  // namespace
 
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml) {
-  if (!parse_xml(xml).select_node(kLabels)) return xml;
-  return Connection::shared(uri).call("reading its definition", uuid, [=](virConnectPtr to) {
-    return without_old_labels(get_domain(to, uuid), xml);
-  });
+  const pugi::xml_document document = parse_xml(xml);
+  if (!document.select_node(kLabels)) return xml;
+  const std::string defined =
+      Connection::shared(uri).call("reading its definition", uuid, [uuid](virConnectPtr to) {
+        const DomainHandle domain = get_domain(to, uuid);
+        const bool is_defined = check(virDomainIsPersistent(domain.get())) != 0;
+        return is_defined ? xml_of(domain, VIR_DOMAIN_XML_INACTIVE) : "<domain/>";
+      });
+  const pugi::xml_document definition = parse_xml(defined);
+  for (const pugi::xpath_node& owner : document.select_nodes(kOwners)) {
+    if (is_defined_without_labels(owner, definition)) remove_labels(owner.node());
+  }
+  return print_xml(document.child("domain"));
+}
+
+std::string novas_without_old_labels(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  if (!document.select_node(kLabels)) return xml;
+  for (const pugi::xpath_node& owner : document.select_nodes(kOwners)) remove_labels(owner.node());
+  return print_xml(document.child("domain"));
 }
 
 }  // namespace gangway::libvirt

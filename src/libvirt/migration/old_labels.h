@@ -1,17 +1,18 @@
 // Removes the labels that earlier releases gave to each domain that they moved.
 //
 // Those put <seclabel model='dac' relabel='no'/> on its files, and libvirt cannot take a label from
-// a domain that runs. So the next move leaves them out. A label counts as such only if the domain's
-// definition has that disk without one, or if Nova manages the domain, since Nova writes none.
+// a domain that runs. So the next move leaves them out.
 #pragma once
 
-#include "libvirt/connection/connection.h"
+#include <string>
 
 namespace gangway::libvirt {
 
-// `xml` is one of that domain's. It is for the work of a Connection's call.
-std::string without_old_labels(const DomainHandle& domain, const std::string& xml);
-// The same for any thread. It throws Error.
+// For the XML that Nova has made for a destination. Nova itself writes no such label.
+std::string novas_without_old_labels(const std::string& xml);
+
+// For an XML of that running domain. A disk keeps its labels unless the domain's definition has it
+// without any, since they may be the administrator's. It blocks, and throws Error.
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml);
 

@@ -463,11 +463,14 @@ class Fleet:
         return self.run(host, f"journalctl -o cat --no-pager -n {lines} -u {unit} | cut -c1-420")[1]
 
 
-def run(case):
-    """`case` returns whether the defect shows, and the verdict."""
-    fleet = Fleet(tempfile.mkdtemp(prefix="stock-", dir=SCRATCH))
+def run(case, kind=Fleet):
+    """`case` returns whether the defect shows, and the verdict. With STOCK_FLEET=FOLDER it uses
+    machines that are up already, and leaves them up."""
+    given = os.environ.get("STOCK_FLEET")
+    fleet = kind(given or tempfile.mkdtemp(prefix="stock-", dir=SCRATCH))
     try:
-        fleet.up()
+        if not given:
+            fleet.up()
         shows, verdict = case(fleet)
         print("DEFECT:" if shows else "RIGHT:", verdict)
         status = int(bool(shows))
@@ -476,5 +479,6 @@ def run(case):
         print("could not set the case up:", str(error)[-200:].replace("\n", " "))
         status = 2
     finally:
-        fleet.down()
+        if not given:
+            fleet.down()
     sys.exit(status)

@@ -20,6 +20,7 @@
 #include "libvirt/storage/detached.h"
 #include "libvirt/storage/owners.h"
 #include "libvirt/storage/tpm.h"
+#include "libvirt/storage/tpm_version.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::libvirt {
@@ -151,6 +152,7 @@ void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
   proto::DomainAnswer answer;
   answer.set_cookie(job_->cookie());
   try {
+    records_ = std::make_unique<QemuRecords>(memory.large_blocks());
     disks_.emplace(uri_, uuid_, qemu, offer_, allowed_);
     disks_->add_to(answer);
     variables::write_copy(notes_, offer_.variables());
@@ -191,15 +193,28 @@ void Incoming::load_device_state(std::string_view state) {
   variables::write_copy(notes_, parsed.newer_variables());
   Hold(notes_).begin(parsed.was_running());
   watch_loading(mark_of(uuid_), name_);
+  std::string stream = memory_->whole_stream(parsed);
+  const SmallBlocks sent =
+      StreamFilter::small_blocks_in(stream, memory_->large_blocks().pages() * kPageSize);
+  const std::string blank_tpm = tpm_.empty() ? "" : version_of_tpm(tpm_);
   try {
-    job->load(memory_->whole_stream(parsed), *qemu_);
+    job->load(std::move(stream), *qemu_);
   } catch (const Error&) {
     throw_if_refused(uuid_);
     throw;
   }
   throw_if_refused(uuid_);
   are_same_disks.get();
-  if (!tpm_.empty()) sync_tree(tpm_);  // from the handover on, this host keeps the domain
+  if (const auto wrong = differing_blocks(sent, records_->read_small_blocks()); !wrong.empty())
+    throw Error(Error::kCorrupt, "its RAM block \"{}\" differs from the source's", wrong.front());
+  if (tpm_.empty()) return;
+  // swtpm stores the state that it is given, but tells nobody if that fails.
+  if (const std::string loaded = version_of_tpm(tpm_); loaded.empty() || loaded == blank_tpm) {
+    throw Error(Error::kNoRoom,
+                "the destination could not store its TPM's state in {}; that disk may be full",
+                tpm_.string());
+  }
+  sync_tree(tpm_);  // from the handover on, this host keeps the domain
 }
 
 void Incoming::finish() {

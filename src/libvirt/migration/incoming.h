@@ -9,6 +9,7 @@
 #include "libvirt/migration/phases.h"
 #include "libvirt/migration/short_slices.h"
 #include "libvirt/qemu/domain_memory.h"
+#include "libvirt/qemu/records.h"
 
 namespace gangway::libvirt {
 
@@ -62,6 +63,7 @@ class Incoming final : public guest::Arrival {
   std::optional<ShortSlices> slices_;
   std::optional<guest::Process> qemu_;
   const DomainMemory* memory_ = nullptr;         // with the last
+  std::unique_ptr<QemuRecords> records_;         // likewise
   std::optional<std::string> performed_cookie_;  // once loading has begun
 };
 

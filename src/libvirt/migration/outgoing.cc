@@ -63,7 +63,9 @@ std::string Outgoing::begin() {
   turn.unlock();
   if (const std::string reason = why_move_must_wait(name_); !reason.empty())
     throw Error(Error::kConflict, "{}", reason);
-  with_annex_.fill_annex();
+  records_ = std::make_unique<QemuRecords>(memory_);
+  offered_devices_ = records_->devices();
+  with_annex_.fill_annex(records_->read_small_blocks());
   replace_unsynced_file(notes_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
   if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
@@ -223,6 +225,21 @@ void Outgoing::pause() {
   } catch (const Error& error) {
     throw explain(*current, error);
   }
+  blocks_at_pause_ = records_->read_small_blocks();
+  with_annex_.fill_annex(blocks_at_pause_);
+}
+
+// The devices were saved as the pause began, and a TPM finishes its command as part of that. Any
+// other change since then is a device's that has gone on, and does not fit the saved state.
+SmallBlocks Outgoing::read_saved_blocks() {
+  if (records_->devices() != offered_devices_)
+    throw Error(Error::kConflict, "a device was unplugged during its move");
+  SmallBlocks blocks = records_->read_small_blocks();
+  for (const std::string& name : differing_blocks(std::exchange(blocks_at_pause_, {}), blocks)) {
+    if (name.ends_with("tpm-crb-cmd")) continue;
+    throw Error(Error::kFailed, "its RAM block \"{}\" changed while it was paused", name);
+  }
+  return blocks;
 }
 
 std::string Outgoing::save_device_state() {
@@ -243,10 +260,11 @@ std::string Outgoing::save_device_state() {
   if (!saved.was_held && has_channels(offered_xml_)) {
     throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
   }
-  has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
   proto::DomainState state;
-  state.set_stream(std::move(saved.stream));
-  pages_in_state_ = with_annex_.refer_to_annex(state, saved.page_offsets);
+  std::vector<size_t> page_offsets;
+  state.set_stream(current->saver().stream_with(read_saved_blocks(), page_offsets));
+  has_full_channel_ = would_empty_a_channel(offered_xml_, state.stream());
+  pages_in_state_ = with_annex_.refer_to_annex(state, page_offsets);
   state.set_cookie(std::move(saved.cookie));
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));

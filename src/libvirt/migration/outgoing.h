@@ -13,6 +13,7 @@
 #include "libvirt/migration/resume_latch.h"
 #include "libvirt/migration/short_slices.h"
 #include "libvirt/qemu/domain_memory.h"
+#include "libvirt/qemu/records.h"
 #include "libvirt/qemu/throttle.h"
 
 namespace gangway::libvirt {
@@ -71,6 +72,7 @@ class Outgoing final : public guest::Departure {
   std::shared_ptr<Attempt> attempt();
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
+  SmallBlocks read_saved_blocks();
   void open_latch();
 
   const std::string uri_;
@@ -92,6 +94,9 @@ class Outgoing final : public guest::Departure {
   ManagersXml managers_xml_;
   std::string offered_xml_;
   std::string offered_variables_;
+  std::unique_ptr<QemuRecords> records_;  // from begin() on
+  std::vector<std::string> offered_devices_;
+  SmallBlocks blocks_at_pause_;
   std::string prepared_cookie_;
   std::optional<Time> stopped_at_;
   bool has_full_channel_ = false;

@@ -234,17 +234,20 @@ void StateSaver::publish_progress(bool has_ended) {
 
 StateSaver::State StateSaver::finish() {
   release_qemu();
-  std::string stream;
-  std::vector<size_t> offsets;
   if (suspending_.valid()) suspending_.get();
   try {
     reading_.get();
-    stream = filter_.result(&offsets);
+    filter_.check_complete();
   } catch (const Error& error) {
     throw explain(error);
   }
   has_performed();
-  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_, std::move(offsets)};
+  return {performed_.get(), filter_.run_state(), was_held_};
+}
+
+std::string StateSaver::stream_with(const SmallBlocks& blocks, std::vector<size_t>& page_offsets) {
+  filter_.replace_small_blocks(blocks);
+  return filter_.result(&page_offsets);
 }
 
 // If Perform had failed first, that is why the stream has ended.

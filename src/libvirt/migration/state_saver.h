@@ -42,15 +42,15 @@ class StateSaver {
   void wait_until_stopped();  // once that has returned a time: until QEMU is held with its lock
 
   struct State {
-    std::string stream;  // as StreamFilter::result()
     std::string cookie;
-    std::string run_state;             // as StreamFilter's
-    bool was_held = false;             // or else QEMU had written all of its stream before finish()
-    std::vector<size_t> page_offsets;  // in the stream
+    std::string run_state;  // as StreamFilter's
+    bool was_held = false;  // or else QEMU had written all of its stream before finish()
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 
   void release_qemu();  // only the first of those
+  // After finish(): StreamFilter::result(), with these blocks in place of what QEMU sent of them.
+  std::string stream_with(const SmallBlocks& blocks, std::vector<size_t>& page_offsets);
 
   // Makes Perform fail, unless it has all but returned, and makes the calls above throw.
   void interrupt();

@@ -1,10 +1,12 @@
 #include "libvirt/qemu/domain_memory.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 
+#include <ranges>
+
 #include "base/error.h"
-#include "libvirt/qemu/stream.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -12,25 +14,32 @@ namespace gangway::libvirt {
 DomainMemory::DomainMemory(guest::ProcessMemory& large, const Path& file)
     : large_(large), first_(large.pages()), annex_(File::open(file, O_RDWR | O_CREAT)) {}
 
-void DomainMemory::fill_annex() {
-  PageNumber next = first_;
-  const Buffer content(kPageSize), old(kPageSize);
-  const auto append = [&] {
-    read({&next, 1}, old.span());
-    if (!std::ranges::equal(old.span(), content.span())) write({&next, 1}, content.span());
-    ++next;
-  };
-  std::vector<guest::Block> blocks = guest::find_ram_blocks(large_.process());
-  std::erase_if(blocks,
-                [](const guest::Block& block) { return block.bytes > kMaxSmallBlockBytes; });
-  if (blocks.empty()) return;
-  const guest::ProcessMemory small(large_.process(), blocks);
-  for (PageNumber page = 0; page < small.pages() && next < pages(); ++page) {
-    small.read({&page, 1}, content.span());
-    if (page::tag_of(content.data()) != page::Tag{}) append();
+void DomainMemory::fill_annex(const SmallBlocks& blocks) {
+  const std::string zeros(kPageSize, 0);
+  std::vector<std::string_view> wanted;
+  absl::flat_hash_set<std::string_view> missing;
+  for (const std::string_view content : std::views::values(blocks)) {
+    for (size_t at = 0; at + kPageSize <= content.size(); at += kPageSize) {
+      const std::string_view page = content.substr(at, kPageSize);
+      if (page != zeros && missing.insert(page).second) wanted.push_back(page);
+    }
   }
-  std::ranges::fill(content.span(), 0);
-  while (next < first_ + annex_.size() / kPageSize) append();
+  const Buffer annex = read_annex();
+  const size_t used = annex.size() / kPageSize;
+  const auto old = [&](size_t place) { return as_text(page::page_at(annex.span(), place)); };
+  std::vector<PageNumber> free;
+  for (PageNumber place = 0; first_ + place < pages(); ++place) {
+    if (place >= used || missing.erase(old(place)) == 0) free.push_back(place);
+  }
+  std::erase_if(wanted, [&](std::string_view page) { return !missing.contains(page); });
+  for (size_t i = 0; i < free.size(); ++i) {
+    const PageNumber page = first_ + free[i];
+    if (i < wanted.size()) {
+      write({&page, 1}, as_bytes(wanted[i]));
+    } else if (free[i] < used && old(free[i]) != zeros) {
+      write({&page, 1}, as_bytes(zeros));
+    }
+  }
 }
 
 Buffer DomainMemory::read_annex() const {

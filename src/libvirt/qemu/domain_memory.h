@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/process/process_memory.h"
+#include "libvirt/qemu/stream.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::libvirt {
@@ -18,8 +19,11 @@ class DomainMemory final : public guest::Memory {
   // to check a paused copy against its move's root.
   DomainMemory(guest::ProcessMemory& large, const Path& file);
 
-  // At the source, as a move begins.
-  void fill_annex();
+  const guest::ProcessMemory& large_blocks() const { return large_; }
+
+  // At the source, as a move begins and in its pause. Each distinct page gets one place, and keeps
+  // it while a block has that page.
+  void fill_annex(const SmallBlocks& blocks);
   // Takes those pages out of a state's stream that the annex has. `offsets` says where the stream
   // has pages, in order. Returns how many of them are left in it.
   size_t refer_to_annex(proto::DomainState& state, std::span<const size_t> offsets) const;

@@ -6,22 +6,11 @@
 
 #include "base/error.h"
 #include "guest/process/procfs.h"
+#include "libvirt/qemu/ram_block_record.h"
 #include "libvirt/qemu/stream.h"
 
 namespace gangway::libvirt {
 namespace {
-
-// QEMU's own record of a block, from the field that points to its memory. It has had this form
-// since QEMU 3.1.
-struct QemuRamBlock {
-  uint64_t address;
-  uint64_t unused[2];
-  uint64_t bytes;
-  uint64_t max_bytes;
-  uint64_t on_resize;
-  uint32_t flags;
-  char name[256];
-};
 
 // Returns where the process's allocator may keep small objects, its main heap first.
 std::vector<guest::Block> find_heaps(const guest::Process& qemu,
@@ -70,18 +59,17 @@ Buffer copy_of_heap(const guest::Process& qemu, const guest::Block& heap) {
 std::map<uint64_t, std::string> find_names(const guest::Process& qemu,
                                            const std::vector<guest::Block>& blocks) {
   std::map<uint64_t, std::set<std::string>> found;
-  for (const guest::Block& heap : find_heaps(qemu, blocks)) {
-    const Buffer copy = copy_of_heap(qemu, heap);
+  search_heaps(qemu, blocks, [&](uint64_t, Bytes copy) {
     for (size_t at = 0; at + sizeof(QemuRamBlock) <= copy.size(); at += alignof(QemuRamBlock)) {
       const guest::Block seen{load<uint64_t>(copy.data() + at),
                               load<uint64_t>(copy.data() + at + offsetof(QemuRamBlock, max_bytes))};
       if (seen.bytes <= kMaxSmallBlockBytes || std::ranges::count(blocks, seen) == 0) continue;
       const auto record = load<QemuRamBlock>(copy.data() + at);
-      const std::string name(record.name, ::strnlen(record.name, sizeof record.name));
+      const std::string name = record.name();
       if (record.bytes == seen.bytes && !name.empty()) found[seen.address].insert(name);
     }
-    if (found.size() == blocks.size()) break;
-  }
+    return found.size() == blocks.size();
+  });
 
   std::map<uint64_t, std::string> names;
   std::set<std::string> distinct;
@@ -95,6 +83,13 @@ std::map<uint64_t, std::string> find_names(const guest::Process& qemu,
 }
 
 }  // namespace
+
+bool search_heaps(const guest::Process& qemu, const std::vector<guest::Block>& ram,
+                  const std::function<bool(uint64_t, Bytes)>& search) {
+  return std::ranges::any_of(find_heaps(qemu, ram), [&](const guest::Block& heap) {
+    return search(heap.address, copy_of_heap(qemu, heap).span());
+  });
+}
 
 std::vector<guest::Block> find_large_blocks(const guest::Process& qemu) {
   std::vector<guest::Block> blocks = guest::find_ram_blocks(qemu);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "guest/process/process_memory.h"
 
 namespace gangway::libvirt {
@@ -9,5 +11,10 @@ namespace gangway::libvirt {
 // Their addresses would not do: with two NUMA nodes swapped, every page would pass its check, and
 // the guest would be wrong. It blocks, and throws Error.
 std::vector<guest::Block> find_large_blocks(const guest::Process& qemu);
+
+// Calls search(address, copy) for each of its heaps, until that returns true. Returns whether it
+// did. `ram` is left out. It blocks.
+bool search_heaps(const guest::Process& qemu, const std::vector<guest::Block>& ram,
+                  const std::function<bool(uint64_t, Bytes)>& search);
 
 }  // namespace gangway::libvirt

@@ -324,6 +324,40 @@ void StreamFilter::check_complete() const {
   }
 }
 
+void StreamFilter::replace_small_blocks(const SmallBlocks& blocks) {
+  check_complete();
+  static constexpr char kZeros[kPageSize] = {};
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    const RamBlock& block = blocks_[index];
+    if (block.bytes > kMaxSmallBlockBytes) continue;
+    const auto found = blocks.find(block.name);
+    if (found == blocks.end() || found->second.size() != block.bytes) {
+      throw Error(Error::kConflict, "its RAM block \"{}\" was removed or resized during its move",
+                  plain_ascii(block.name));
+    }
+    for (uint64_t offset = 0; offset < block.bytes; offset += kPageSize) {
+      const auto page = std::string_view(found->second).substr(offset, kPageSize);
+      const bool is_zero = page == std::string_view(kZeros, kPageSize);
+      small_pages_[{index, offset}] = page.substr(0, is_zero ? 1 : kPageSize);
+    }
+  }
+}
+
+SmallBlocks StreamFilter::small_blocks_in(std::string_view stream, uint64_t memory_bytes) {
+  constexpr size_t kPieceBytes = 64 * kKiB;  // so that little of the devices is copied
+  StreamFilter filter(memory_bytes);
+  for (size_t at = 0; at < stream.size() && filter.next_ != Next::kDevices; at += kPieceBytes)
+    filter.feed(stream.substr(at, kPieceBytes));
+  if (filter.next_ != Next::kDevices) filter.check_complete();
+  SmallBlocks blocks;
+  for (const RamBlock& block : filter.blocks_) {
+    if (block.bytes <= kMaxSmallBlockBytes) blocks.try_emplace(block.name, block.bytes, '\0');
+  }
+  for (const auto& [place, content] : filter.small_pages_)
+    blocks.at(filter.blocks_[place.first].name).replace(place.second, content.size(), content);
+  return blocks;
+}
+
 std::string StreamFilter::run_state() const {
   // The section's name, instance and version. The length of the word follows, and then the word.
   constexpr std::string_view kSection("\013globalstate\0\0\0\0\0\0\0\1", 20);

@@ -27,7 +27,8 @@ namespace gangway::libvirt {
 // Gangway moves the larger RAM blocks itself: the guest's RAM, a display's memory, and OVMF. The
 // others are part of the device state. They include the ACPI tables, whose size loading may change.
 constexpr uint64_t kMaxSmallBlockBytes = 2 * kMiB;
-constexpr size_t kMaxSmallBlocksBytes = 96 * kMiB;  // together
+constexpr size_t kMaxSmallBlocksBytes = 96 * kMiB;       // together
+using SmallBlocks = std::map<std::string, std::string>;  // their content, by name
 
 // How an error begins that the same QEMU would cause again.
 inline constexpr char kUnknownStream[] = "QEMU's migration stream is garbled or of an unknown kind";
@@ -61,13 +62,19 @@ class StreamFilter {
   // Whether QEMU has found next to nothing to send, since the last such call.
   bool has_been_idle() { return std::exchange(has_been_idle_, false); }
 
-  // At the end of the stream. Both throw Error::kCorrupt unless the stage is kComplete.
+  // At the end of the stream. These throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
+  // Puts these in place of the small blocks that the stream had. Throws Error::kConflict if one is
+  // missing, or has another size.
+  void replace_small_blocks(const SmallBlocks& blocks);
   // The short stream. `offsets` gets the place of each page in it that is not zero.
   std::string result(std::vector<size_t>* offsets = nullptr) const;
   // In kComplete: QEMU's word for the state in which it found the guest when it began to save the
   // devices, such as "running" or "paused". The oldest machine types leave those two out.
   std::string run_state() const;
+
+  // What loading a short stream must put into the small blocks. It throws as feed() does.
+  static SmallBlocks small_blocks_in(std::string_view stream, uint64_t memory_bytes);
 
  private:
   struct RamBlock {

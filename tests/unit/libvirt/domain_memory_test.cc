@@ -41,14 +41,14 @@ class Annex : public testing::Test {
 
   const Scratch scratch_;
   const Mapped ram_{pages_from(1, kFirst)};
-  const Mapped bios_{page_numbered(1000) + zero_pages(1) + page_numbered(1001)};
+  SmallBlocks small_{{"bios", page_numbered(1000) + zero_pages(1) + page_numbered(1001)}};
   guest::ProcessMemory large_{guest::Process::open(::getpid()).value(), {ram_.block()}};
   DomainMemory source_{large_, scratch_ / "source"};
   DomainMemory destination_{large_, scratch_ / "destination"};
 };
 
 TEST_F(Annex, FollowsTheLargeBlocksAndOutlastsItsDaemon) {
-  source_.fill_annex();
+  source_.fill_annex(small_);
   const DomainMemory later(large_, scratch_ / "source");
   EXPECT_THAT(differing_pages(read(later, {kFirst - 1, kFirst, kFirst + 1, kFirst + 2, 0}),
                               page_numbered(kFirst) + pages_from(1000, 2) + pages_from(0, 2)),
@@ -61,19 +61,20 @@ TEST_F(Annex, ReportsThePagesThatItChanges) {
         .value()
         .written.size();
   };
-  {
-    const Mapped option_rom(page_numbered(2000));
-    source_.fill_annex();
-    EXPECT_EQ(count_written(), 3);
-    source_.fill_annex();
-    EXPECT_EQ(count_written(), 0);
-  }
-  source_.fill_annex();
+  source_.fill_annex(small_);
+  EXPECT_EQ(count_written(), 2);
+  small_["a rom"] = page_numbered(2000) + page_numbered(2000) + page_numbered(1001);
+  source_.fill_annex(small_);
+  EXPECT_EQ(count_written(), 1) << "the others keep their places, and none gets two";
+  source_.fill_annex(small_);
+  EXPECT_EQ(count_written(), 0);
+  small_.erase("a rom");
+  source_.fill_annex(small_);
   EXPECT_TRUE(read(source_, {kFirst + 2}) == zero_pages(1));
 }
 
 TEST_F(Annex, LeavesOnlyChangedPagesInTheDeviceState) {
-  source_.fill_annex();
+  source_.fill_annex(small_);
   const std::vector<PageNumber> moved{kFirst, kFirst + 1};
   destination_.write(moved, as_bytes(read(source_, moved)));
   const std::string stream =
@@ -87,7 +88,7 @@ TEST_F(Annex, LeavesOnlyChangedPagesInTheDeviceState) {
 }
 
 TEST_F(Annex, RefusesGarbledReferences) {
-  source_.fill_annex();
+  source_.fill_annex(small_);
   using References = std::vector<std::pair<uint32_t, uint32_t>>;
   for (const References& references :
        {References{{4, 0}}, References{{0, 2}}, References{{2, 0}, {1, 0}}, References(30'000)}) {

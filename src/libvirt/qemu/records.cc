@@ -1,0 +1,100 @@
+#include "libvirt/qemu/records.h"
+
+#include "base/names.h"
+#include "libvirt/qemu/ram_block_record.h"
+#include "libvirt/qemu/ram_blocks.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr size_t kMaxRecords = 65'536;
+
+// The start of QEMU's SaveStateEntry. That of "ram" is listed before those of ordinary devices.
+struct QemuSaver {
+  static constexpr uint64_t kBytesBefore = 0;
+
+  uint64_t next;
+  uint64_t link_to_it;
+  char padded_name[256];
+  uint32_t instance;
+};
+constexpr char kSaverOfRam[sizeof QemuSaver::padded_name] = "ram";
+
+}  // namespace
+
+// A record that has been freed keeps its content, but the list no longer points to it.
+template <typename Record>
+bool QemuRecords::is_listed(uint64_t address, const Record& record) const {
+  return heap_.value_at<uint64_t>(record.link_to_it) == address;
+}
+
+template <typename Record>
+std::vector<Record> QemuRecords::list_from(uint64_t address) const {
+  std::vector<Record> records;
+  while (address != 0) {
+    const auto record = heap_.value_at<Record>(address + Record::kBytesBefore);
+    if (!record || !is_listed(address, *record) || records.size() == kMaxRecords)
+      throw Error(Error::kFailed, "its QEMU has ended, or has changed its devices just now");
+    records.push_back(*record);
+    address = record->next;
+  }
+  return records;
+}
+
+QemuRecords::QemuRecords(const guest::ProcessMemory& large_blocks) : heap_(large_blocks.process()) {
+  const guest::Block largest = large_blocks.blocks().front();
+  const auto search = [&](uint64_t address, Bytes heap) {
+    for (size_t at = 0; at + sizeof(QemuRamBlock) <= heap.size(); at += alignof(QemuRamBlock)) {
+      const uint8_t* here = &heap[at];
+      if (load<uint64_t>(here) == largest.address) {
+        const auto record = load<QemuRamBlock>(here);
+        const uint64_t start = address + at - QemuRamBlock::kBytesBefore;
+        if (record.max_bytes == largest.bytes && is_listed(start, record)) largest_block_ = start;
+      }
+      const uint8_t* name = here + offsetof(QemuSaver, padded_name);
+      if (*name == 'r' && std::memcmp(name, kSaverOfRam, sizeof kSaverOfRam) == 0 &&
+          is_listed(address + at, load<QemuSaver>(here)))
+        saver_of_ram_ = address + at;
+    }
+    return largest_block_ != 0 && saver_of_ram_ != 0;
+  };
+  if (!search_heaps(large_blocks.process(), large_blocks.blocks(), search))
+    throw Error(Error::kFailed, "its QEMU's lists of RAM blocks and devices were not found");
+}
+
+SmallBlocks QemuRecords::read_small_blocks() const {
+  SmallBlocks blocks;
+  uint64_t total = 0;
+  for (const QemuRamBlock& block : list_from<QemuRamBlock>(largest_block_)) {
+    if (block.bytes > kMaxSmallBlockBytes || block.name().empty()) continue;
+    total += block.bytes;
+    if (total > kMaxSmallBlocksBytes) {
+      throw Error(Error::kFailed, "its small RAM blocks have more than {}",
+                  format_bytes(kMaxSmallBlocksBytes));
+    }
+    const std::string& content = blocks[block.name()] = heap_.text_at(block.address, block.bytes);
+    if (content.size() != block.bytes)
+      throw Error(Error::kFailed, "its RAM block \"{}\" cannot be read", plain_ascii(block.name()));
+  }
+  return blocks;
+}
+
+std::vector<std::string> QemuRecords::devices() const {
+  std::vector<std::string> names;
+  for (const QemuSaver& saver : list_from<QemuSaver>(saver_of_ram_)) {
+    const std::string_view name(saver.padded_name, sizeof saver.padded_name);
+    names.push_back(fmt::format("{} {}", name.substr(0, name.find('\0')), saver.instance));
+  }
+  return names;
+}
+
+std::vector<std::string> differing_blocks(const SmallBlocks& wanted, const SmallBlocks& found) {
+  std::vector<std::string> names;
+  for (const auto& [name, content] : wanted) {
+    const auto other = found.find(name);
+    if (other == found.end() || other->second != content) names.push_back(plain_ascii(name));
+  }
+  return names;
+}
+
+}  // namespace gangway::libvirt

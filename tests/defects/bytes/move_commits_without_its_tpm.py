@@ -4,7 +4,6 @@ The destination's system disk fills up during the move, and has room again after
 control leaves the disk alone.
 """
 
-# Open: expected to fail until this defect is fixed.
 
 import contextlib
 import libvirt

@@ -5,7 +5,6 @@ With `control`, the guest leaves its TPM alone while a drain runs.
 Other arguments: `libvirt11`; `full`, for --verify full; `virsh`, for libvirt's own migration.
 It needs the kernel of `make kvm-host`."""
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: A1 A2
 
 import re

@@ -7,7 +7,6 @@ Other arguments: `libvirt11`; `full`, for --verify full; `virsh`, for libvirt's 
 to start the domain again and ask the guest (OVMF then needs 90 s to clear the damaged store).
 It needs the kernel of `make kvm-host`."""
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: A1 B3 K4
 
 import re

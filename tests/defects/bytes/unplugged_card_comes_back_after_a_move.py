@@ -3,7 +3,6 @@ time, and releases the card just before the pause of a move. After the drain the
 
 With `control`, the guest releases it just before the drain. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: A1 A2
 
 import libvirt

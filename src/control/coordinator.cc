@@ -197,6 +197,8 @@ Task<> Coordinator::publish_settings() {
 Task<> Coordinator::run() {
   ledger::WatchCache& cache = records_.ledger.cache;
   co_await cache.changed().until([&] { return cache.revision() != 0; });
+  refuse_old_moves(records_);  // at once, while the other control hosts can still finish them
+  spawn("standing by", stand_by(network_, records_, election_));
   spawn("publishing this host's settings", publish_settings());
   const OtherControls others = [this] {
     std::map<std::string, std::string> addresses;
@@ -205,8 +207,6 @@ Task<> Coordinator::run() {
     addresses.erase(network_.identity().name);
     return addresses;
   };
-  co_await await_control_hosts(records_, network_, others);  // the old daemons keep the office
-  spawn("standing by", stand_by(network_, records_, election_));
   for (;;) {
     const ledger::Term term = co_await election_.win();
     adopt_safest_settings();

@@ -132,16 +132,23 @@ bool has_old_records(const Records& records) {
          !records.old_take_ups.all().empty();
 }
 
+// An old control daemon would erase the verdicts, and let old hosts start domains. A silent host
+// may return with one, so each must answer in this protocol.
 Task<> require_upgraded(net::Network& network, std::map<std::string, std::string> addresses) {
   for (const auto& [host, address] : addresses) {
-    if (address.empty()) throw Error(Error::kUnknown, "{} has not published its address", host);
-    const net::ConnectionPtr answered = co_await network.dial(host, address);
+    net::ConnectionPtr answered;
+    if (address.empty() || co_await try_await(network.dial(host, address), answered)) {
+      throw Error(Error::kUnknown,
+                  "the control host {} does not answer with this release; upgrade or remove it",
+                  host);
+    }
     answered->close("it has answered");
   }
 }
 
-Task<> convert(ClusterView& cluster) {
+Task<> convert(ClusterView& cluster, OtherControls others) {
   const Records& records = cluster.records;
+  co_await require_upgraded(cluster.network, others());
   co_await cluster.ledger.cache.catch_up();
   refuse_old_moves(records);
   co_await convert_leftovers(cluster);  // first, since they are judged by the records
@@ -167,24 +174,12 @@ void refuse_old_moves(const Records& records) {
   }
 }
 
-Task<> await_control_hosts(const Records& records, net::Network& network, OtherControls others) {
-  for (std::string complaint; has_old_records(records); co_await sleep(kRetryInterval)) {
-    refuse_old_moves(records);
-    const auto error = co_await try_await(require_upgraded(network, others()));
-    if (!error) break;
-    if (std::exchange(complaint, error->what()) != error->what()) {
-      spdlog::warn(
-          "the upgrade waits until every control host runs this release, or has been removed: {}",
-          complaint);
-    }
-  }
-}
-
 Task<> convert_old_domains(ClusterView& cluster, OtherControls others) {
-  while (!cluster.term.over() && has_old_records(cluster.records)) {
-    co_await await_control_hosts(cluster.records, cluster.network, others);
-    if (const auto error = co_await try_await(convert(cluster))) {
-      spdlog::warn("the upgrade of the domains' records waits: {}", error->what());
+  for (std::string complaint; !cluster.term.over() && has_old_records(cluster.records);) {
+    refuse_old_moves(cluster.records);
+    if (const auto error = co_await try_await(convert(cluster, others))) {
+      if (std::exchange(complaint, error->what()) != error->what())
+        spdlog::warn("the upgrade of the domains' records waits: {}", complaint);
       co_await sleep(kRetryInterval);
     }
   }

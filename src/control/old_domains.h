@@ -20,12 +20,8 @@ void refuse_old_moves(const Records& records);
 // The address of each other control host, by name. It is empty if that host has published none.
 using OtherControls = std::function<std::map<std::string, std::string>()>;
 
-// Waits, if the store has such records, until all those hosts answer in this protocol. A silent one
-// may return with its old daemon, which would erase the verdicts and let old hosts start domains.
-// Throws as refuse_old_moves().
-Task<> await_control_hosts(const Records& records, net::Network& network, OtherControls others);
-
-// Returns once the store has no such record, or the term is over. It waits and throws as above.
+// Returns once the store has no such record, or the term is over. It first waits until all those
+// hosts run this release. Throws as refuse_old_moves().
 Task<> convert_old_domains(ClusterView& cluster, OtherControls others);
 
 // For a store from a backup, whose records may have been out of date when they were converted.

@@ -177,6 +177,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Hosts that are renamed delete their replicas](renamed-hosts-delete-their-replicas.md)
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [`certs init` replaces an authority whose key is kept elsewhere](certs-init-replaces-an-authority.md)
+- [`gangwayd` kills a guest that is called `driver`](daemon-kills-a-guest-called-driver.md)
 - [`image prune` deletes the image of a guest whose process has just died](prune-deletes-the-image-of-a-dead-guest.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
@@ -258,6 +259,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
 - [The documents omit that an upgrade needs all control hosts, and two other conditions](upgrade-with-a-member-down-stops-the-store.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
+- [The upgrade from protocol 6 fences every domain](upgrade-fences-every-domain.md)
 - [Two control hosts that are replaced at other addresses never join the store](two-members-with-new-addresses-never-join.md)
 - [Two control hosts that were replaced start a second store](replaced-machines-start-a-second-store.md)
 - [Two members with damage in different records stop every load](two-damaged-members-stop-every-load.md)
@@ -273,7 +275,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain cannot leave the host that serves its installation image](domain-cannot-leave-the-server-of-its-iso.md)
 - [A domain is not restarted once the host that it has left is retired](restart-needs-the-mark-of-a-retired-host.md)
 - [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
+- [A domain that is called `..` deletes its new neighbours' files](domain-named-with-dots-deletes-files.md)
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
+- [A domain's metadata prints a line "Safe to switch off"](metadata-forges-a-safe-line.md)
 - [A flood keeps a daemon that is short of memory in its rack](flood-keeps-a-daemon-in-its-rack.md)
 - [A frame that has gone can hide a sound one from the check against overwriting](stale-extent-hides-a-sound-frame.md)
 - [A host asks which files another host has](host-probes-anothers-files.md)
@@ -292,6 +296,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
 - [A hostile host's transient domain is restarted unchecked by the host that it has come to](hostile-transient-domain-counts-as-the-hosts-own.md)
 - [A hostile source makes a file writable that its domain may only read](followed-disk-makes-a-read-only-file-writable.md)
+- [A list of revocations that fails to load once is never read again](failed-revocation-list-is-not-read-again.md)
 - [A planted domain gets a departed domain's firmware variables and TPM](domain-inherits-a-departed-domains-tpm.md)
 - [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
@@ -300,18 +305,23 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
 - [A store that has reached its quota takes no writes until an administrator clears its alarm](full-store-stays-down.md)
 - [Aborts of invented moves fill the store](aborts-of-invented-moves-fill-the-store.md)
+- [After a loss of power, a certificate cannot be revoked](lost-serial-cannot-be-revoked.md)
 - [An arriving domain takes a renamed neighbour's firmware variables](domain-takes-a-renamed-neighbours-variables.md)
 - [Any host can make every later pause read all memory](any-host-forces-full-reads.md)
 - [Any host holds up the restart of a lost domain, claims its record, or hides a copy of it](any-host-holds-up-or-claims-a-lost-domain.md)
 - [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
 - [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
 - [Dead domains' needs stop every drain of domains](dead-domains-needs-stop-all-drains.md)
+- [Half a line in `issued.txt` hides all later certificates](half-a-line-hides-certificates.md)
 - [One address freezes every control host](one-address-freezes-the-control-hosts.md)
 - [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
 - [One host fills the store](one-host-fills-the-store.md)
+- [QEMU's user makes root overwrite any file](moved-definition-is-written-through-a-link.md)
+- [QEMU's user reads any file through a moved definition](moved-definition-is-read-through-a-link.md)
 - [Root writes a source's firmware variables through a link](firmware-variables-are-written-through-a-link.md)
 - [Two hostile hosts have a third host's pages put into a guest of theirs](two-hosts-read-a-third-hosts-pages.md)
 - [With several revocation lists and a full disk, etcd misses a revocation](full-disk-keeps-a-revocation-from-etcd.md)
+- [`template='//dev/urandom'` fills the destination's disk](template-with-two-slashes-fills-a-disk.md)
 
 ## A false "safe to switch off" (`safe`)
 

@@ -1,5 +1,6 @@
 #include "control/old_domains.h"
 
+#include "control/reconciler.h"
 #include "fixture.h"
 #include "ledger/rules/upgrade.h"
 #include "ledger/server/disputes.h"

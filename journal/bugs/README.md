@@ -62,16 +62,19 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
 - [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
 - [A hidden link keeps the data of a deleted disk](link-keeps-a-deleted-disk.md)
+- [A host whose QEMU is another user passes the dry run, and fails in the pause](dry-run-misses-another-user-of-qemu.md)
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
 - [A move puts another file at the path of a disk](old-image-is-put-over-a-restored-one.md)
 - [A move's hard link stays after a start by hand](link-stays-after-a-start-by-hand.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
+- [After a move, block copies, Nova's snapshots and reverts fail](moved-domain-keeps-a-label.md)
 - [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
 - [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
 - [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
 - [No host restarts a domain whose shared base image has been written to](restart-waits-for-a-base-image-that-was-written-to.md)
+- [With NFS 3, a lock that outlasts a move hangs the destination's libvirtd](lock-outlasts-a-move.md)
 
 ## A restart starts a guest that runs already (`doubled`)
 

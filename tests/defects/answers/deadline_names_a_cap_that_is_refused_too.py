@@ -2,6 +2,7 @@
 refused at that cap, and names another. Control: the cap bounds the plan."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 

@@ -4,6 +4,7 @@ that it has left. A hook that keeps a route or a record so points it at a host t
 With `control`, the daemon returns before the second move."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H7
 
 # Promise:
 

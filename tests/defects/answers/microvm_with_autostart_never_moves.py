@@ -4,6 +4,7 @@ The control has no autostart.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 
 from field_lab import CONTROL, SOURCE, run

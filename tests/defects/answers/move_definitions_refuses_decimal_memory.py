@@ -4,6 +4,7 @@ No fault is needed. The control gives the size in MiB.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run

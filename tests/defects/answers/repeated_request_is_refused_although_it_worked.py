@@ -6,6 +6,7 @@ cordoned; a staging's drain has since ended. `control` repeats each before that 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F3
 
 from recorded_case import IS_CONTROL, main, need
 

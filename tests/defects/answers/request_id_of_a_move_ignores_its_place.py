@@ -2,6 +2,7 @@
 For `guests` with `to`, neither holds. Control: a plain repeat, with nothing changed."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F3
 
 from fleet_lab import WITH_TRIGGER, judge, site, wait_for
 from https import Api

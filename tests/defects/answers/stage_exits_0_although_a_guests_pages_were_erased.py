@@ -5,6 +5,7 @@ control: the disk stays as it is.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 import os
 import subprocess

@@ -5,6 +5,7 @@ refused, since "it arrived here suspended". It did not, and the remedy that is g
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 from recorded_case import IS_CONTROL, main, need
 

@@ -5,6 +5,7 @@ On libvirt 9.0 its definition has no <nvram>. In the control it names the same f
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 
 from field_lab import (

@@ -4,6 +4,7 @@ The domain has the marks that CloudStack gives it. The control has the default p
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 
 
 from field_lab import CONTROL, SOURCE, run, wait_until_settled

@@ -6,6 +6,7 @@ In the control it runs in huge pages, and is kept from that host. The machine's 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 
 
 import atexit

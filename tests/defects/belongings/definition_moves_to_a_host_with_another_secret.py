@@ -3,6 +3,7 @@ each host draws its own. `--move-definitions` takes the domain there, undefines 
 can then be started nowhere. With `empty`, their secrets have no value. With `control`, they have the source's."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 
 # Promise:
 

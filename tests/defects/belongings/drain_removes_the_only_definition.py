@@ -5,6 +5,7 @@ as a transient one. No fault is needed. The control takes it home with `virsh mi
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 
 from ownership_lab import Bug, CONTROL, LIVE, SOURCE, attempt, run, within

@@ -4,6 +4,7 @@ boot the domain shares pages, and is moved behind its manager's back.
 With `control`, the owner's change is made with `--live --config`."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H8
 
 # Promise:
 

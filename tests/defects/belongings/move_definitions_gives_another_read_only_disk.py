@@ -5,6 +5,7 @@ is the first, and the domain rightly stays.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run, start_when_settled

@@ -5,6 +5,7 @@ No fault is needed. The control names the loader and <nvram> in the XML.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import libvirt
 

@@ -4,6 +4,7 @@ The control uses plain `virsh autostart`.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import subprocess
 

@@ -7,6 +7,7 @@ hosts one after the other.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import threading
 

@@ -5,6 +5,7 @@ disk. No fault is needed. The control attaches the disk to the running domain to
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import libvirt
 import subprocess

@@ -5,6 +5,7 @@ another build of OVMF. No fault is needed. The control has no drain.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import libvirt
 import shutil

@@ -5,6 +5,7 @@ the newer checkpoint, which still names its parent. The control damages nothing.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import subprocess
 

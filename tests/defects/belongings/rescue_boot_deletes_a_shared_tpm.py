@@ -6,6 +6,7 @@ control it runs with its TPM, and is refused.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import subprocess
 import sys

@@ -6,6 +6,7 @@ In the control that other XML has both too.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 
 from field_lab import (

@@ -4,6 +4,7 @@ The source loses power in the pause. The control names the loader and <nvram> in
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import libvirt
 

@@ -4,6 +4,7 @@ No fault is needed. The control's domain is persistent.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run

@@ -6,6 +6,7 @@ The host has its address from DHCP. To save time, its boot waits 20 s for that, 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F12
 # Slow: it boots whole machines.
 
 import sys

@@ -6,6 +6,7 @@ control: there is no staging. It needs four idle cores.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F12
 
 import os
 import time

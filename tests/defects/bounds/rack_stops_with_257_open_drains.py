@@ -6,6 +6,7 @@ control: 255 are open.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F12
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -9,6 +9,7 @@ control: as many rounds, but the memory changes only before the first.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F12
 
 
 from pages_lab import CONTROL, ask, lab_up, live_hosts, new_pages, run, say, write_memory

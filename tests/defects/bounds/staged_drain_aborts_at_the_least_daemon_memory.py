@@ -6,6 +6,7 @@ control: there is no staging.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: F12
 
 import subprocess
 import time

@@ -7,6 +7,7 @@ In the control the domain's memory is anonymous.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A2
 # Slow: it needs Ceph, or an emulated host with KVM.
 
 

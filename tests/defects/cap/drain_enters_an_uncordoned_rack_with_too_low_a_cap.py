@@ -6,6 +6,7 @@ control: r02 is not cordoned, and the drain is refused.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A10
 
 import json
 import os

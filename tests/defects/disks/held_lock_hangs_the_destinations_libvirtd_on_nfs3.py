@@ -5,6 +5,7 @@ mount with NFS 4.2.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 # Slow: it boots whole machines.
 
 import time

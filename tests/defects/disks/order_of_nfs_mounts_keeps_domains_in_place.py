@@ -4,6 +4,7 @@ storage". With `control` both mount them in the same order.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 # Slow: it boots whole machines.
 
 

@@ -6,6 +6,7 @@ replaced.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H5
 # Slow: it boots whole machines.
 
 import sys

@@ -3,6 +3,7 @@ same 1,024 pages in its memory, and both are drained. That guest's pages must al
 has sent them. With `control`, `bank` is isolated before the first staging."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E16
 
 import os
 

@@ -5,6 +5,7 @@ Control: gangwayd dies with no move under way.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

@@ -4,6 +4,7 @@ Control: the deletion comes after the move.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

@@ -4,6 +4,7 @@ Control: it restarts before the move.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

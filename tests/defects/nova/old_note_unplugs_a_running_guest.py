@@ -5,6 +5,7 @@ Control: nova-compute is not restarted.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

@@ -5,6 +5,7 @@ Control: the number is 2.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import json

@@ -5,6 +5,7 @@ Control: the rows are not archived.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import subprocess

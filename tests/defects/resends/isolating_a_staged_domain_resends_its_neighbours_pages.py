@@ -5,6 +5,7 @@ control: the label is set before the staging.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E16
 
 
 from pages_lab import CONTROL, ask, crossings, drain_of, lab_up, run, scripted

@@ -5,6 +5,7 @@ rack, and the drain is cancelled. In the control the first move commits before t
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A9
 
 
 from faults_lab import Bug, CONTROL, SOURCE, ask, drain_held, is_live, run, watch

@@ -4,6 +4,7 @@ With a pause from one night to the next, the roll can never go on with --until. 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 import signal
 import time

@@ -5,6 +5,7 @@ A roll that says why it has not staged is right too. `control` adds `--return`, 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 from recorded_case import IS_CONTROL, main, need
 

@@ -2,6 +2,7 @@
 The roll then shuts it down. Control: the group has no --shut-down."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E10
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 

@@ -3,6 +3,7 @@ there that cannot move. Here its disk's file was replaced while open.
 Control: the domain has cache=unsafe instead, which its definition shows."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E10
 
 import shutil
 

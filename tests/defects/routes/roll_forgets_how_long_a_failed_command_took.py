@@ -3,6 +3,7 @@ counted, not even after `--ran`. The next rack then starts with far too little o
 Control: the same command exits with 0, and its check fails instead."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 import time
 

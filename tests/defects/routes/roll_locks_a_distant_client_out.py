@@ -4,6 +4,7 @@ A proxy on loopback delays what that client sends and gets by DELAY. The control
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 import queue
 import socket

@@ -3,6 +3,7 @@ only the last 20 drains are kept. Once the first is dropped, the return brings n
 roll ends as done, with status 0. Control: the command fails only once."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, within
 

@@ -3,6 +3,7 @@ coordinator at last answers. So the roll drains a rack, and runs its command, af
 Control: the coordinator answers at once, and the roll's stored end is the time that was typed."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 import time
 

@@ -4,6 +4,7 @@ The control has no second roll.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E11
 
 
 from faults_lab import Bug, CONTROL, attempt, run, spawn, within

@@ -3,6 +3,7 @@ cancels the roll, and uncordons the rack. The abandoned request then cordons and
 Control: the roll is not repeated."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import os
 import signal

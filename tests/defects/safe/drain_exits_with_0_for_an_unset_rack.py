@@ -2,6 +2,7 @@
 prints its help and exits with 0, which means "safe". Control: the variable is the whole word."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 from fleet_lab import WITH_TRIGGER, judge, site
 

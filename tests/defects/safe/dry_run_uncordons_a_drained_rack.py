@@ -2,6 +2,7 @@
 and really uncordons. Control: --return=true."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E10
 
 from fleet_lab import WITH_TRIGGER, judge, site
 

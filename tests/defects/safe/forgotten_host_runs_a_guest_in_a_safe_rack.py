@@ -3,6 +3,7 @@ list, and accepts a host that is neither drained nor confirmed off, and whose ad
 is then called safe, and a roll runs its command there. Control: the domain started before the daemon died."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 

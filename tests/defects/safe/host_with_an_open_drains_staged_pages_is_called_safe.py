@@ -5,6 +5,7 @@ control: there is no staging, and the host gets its pages from the drain itself.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 
 from pages_lab import (

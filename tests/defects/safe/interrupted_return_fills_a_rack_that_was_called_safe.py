@@ -4,6 +4,7 @@ drain's cordon, and moves the guests in. The plan is slow here since a libvirtd 
 three seconds. Control: the new drain is given when that request has ended."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import os
 import signal

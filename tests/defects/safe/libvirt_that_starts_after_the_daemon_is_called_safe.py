@@ -3,6 +3,7 @@ installed or first started later in that boot, the host is never asked, and is c
 a domain. Control: libvirtd starts first."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import shutil
 

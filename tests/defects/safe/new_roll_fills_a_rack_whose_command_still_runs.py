@@ -4,6 +4,7 @@ uncordons r01, and moves r02's guest there. Alice's command, which still runs, t
 Control: Alice's command has ended before Bob repeats his."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E3
 
 from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 

@@ -3,6 +3,7 @@ libvirt lists no active domain, but its QEMU runs on. The daemon has been tracki
 goes by libvirt's list alone. Control: libvirtd is restarted in the same version."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import os
 from pathlib import Path

@@ -5,6 +5,7 @@ With `control`, the coordinator does not restart.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import harness
 

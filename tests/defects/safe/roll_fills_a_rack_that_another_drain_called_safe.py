@@ -6,6 +6,7 @@ roll's uncordon.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 
 from faults_lab import Bug, CONTROL, PAUSE, attempt, run, runs_on, say, spawn, within

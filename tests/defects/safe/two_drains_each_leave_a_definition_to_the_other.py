@@ -4,6 +4,7 @@ own too, since the drained r01 has one. Both exit with 0, and no host that stays
 With `control`, r01's definition is undefined between the two drains."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 # Promise:
 

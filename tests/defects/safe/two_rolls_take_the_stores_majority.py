@@ -4,6 +4,7 @@ control-1 counts as a member that stays, so r02 is called safe, and a second rol
 Control: that domain has no autostart."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E2
 
 from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within, xml
 

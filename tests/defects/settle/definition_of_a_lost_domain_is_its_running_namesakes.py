@@ -4,6 +4,7 @@ with its UUID and disk, under the name `web` and with no warning. While the host
 is saved. With `control`, the host stays alive."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 # Promise:
 

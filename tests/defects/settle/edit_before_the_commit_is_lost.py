@@ -6,6 +6,7 @@ being confirmed off.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import libvirt
 

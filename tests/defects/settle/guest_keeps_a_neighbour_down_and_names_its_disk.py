@@ -3,6 +3,7 @@ The destination of the domain `db` then loses power in its move. `db` has had no
 its own disk, also if Gangway's advice is followed. With `control`, the guest writes other bytes."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 
 from guards_lab import (

@@ -5,6 +5,7 @@ before the verdict.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import signal
 import threading

@@ -6,6 +6,7 @@ source. The control leaves that refused command out.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 
 from ownership_lab import (

@@ -5,6 +5,7 @@ it define the domain. The control kills it just before.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import threading
 

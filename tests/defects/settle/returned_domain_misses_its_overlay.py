@@ -5,6 +5,7 @@ then lose power. The source boots before the shared storage is back. In the cont
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import re
 

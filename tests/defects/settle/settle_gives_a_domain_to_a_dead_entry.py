@@ -5,6 +5,7 @@ administrator runs the command that `vm list` gives. The control's libvirtd dies
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import sys
 

@@ -4,6 +4,7 @@ then loses power in its move. Whatever Gangway advises, `one` must not get that 
 With `control`, the guests write other bytes."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 
 from guards_lab import (

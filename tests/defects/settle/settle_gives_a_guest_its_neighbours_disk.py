@@ -3,6 +3,7 @@ then loses power in its move. Whatever Gangway advises, the guest must not get t
 With `control`, the guest writes other bytes."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 
 from guards_lab import (

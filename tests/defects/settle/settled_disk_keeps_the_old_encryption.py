@@ -5,6 +5,7 @@ then loses power. The control's disk is not encrypted.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 
 import re
 import shlex

@@ -6,6 +6,7 @@ usual mode 0711. So the search fails, silently, and the domain starts on its old
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K3
 # Slow: it boots whole machines.
 
 import re

@@ -6,6 +6,7 @@ long, but the drain is cancelled before it sends the request. LATE=SECONDS keeps
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 import libvirt_qemu
 import os

@@ -3,6 +3,7 @@ after 3 s, so the drain takes it for running, and shuts the other down, in vain:
 With `control`, the drain begins 8 s after the suspend."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 # Promise:
 

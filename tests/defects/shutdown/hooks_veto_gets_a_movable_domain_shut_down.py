@@ -3,6 +3,7 @@ group has --shut-down, the drain answers that veto by pressing its power button,
 Control: the hook agrees."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E6
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 

@@ -6,6 +6,7 @@ control gives that migration `--undefinesource`.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import re
 import shlex

@@ -5,6 +5,7 @@ domain must start there. In the control that libvirtd is not slow.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import threading
 import time

@@ -5,6 +5,7 @@ become safe. With the argument `autostart` the domain has autostart. The control
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import sys
 

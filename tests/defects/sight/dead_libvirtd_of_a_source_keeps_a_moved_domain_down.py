@@ -4,6 +4,7 @@ host, `virsh start` fails there, for as long as the old host's libvirtd is down.
 With `control`, that libvirtd returns first."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 # Promise:
 

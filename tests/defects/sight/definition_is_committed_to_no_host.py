@@ -5,6 +5,7 @@ duplicate, before the handover. The control leaves it alone.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import libvirt
 

@@ -6,6 +6,7 @@ forget the host.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A5
 
 import time
 

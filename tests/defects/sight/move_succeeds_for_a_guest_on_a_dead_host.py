@@ -2,6 +2,7 @@
 list puts it there, it asks nobody, although it knows that the host is silent. Control: the host has power."""
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 

@@ -6,6 +6,7 @@ The control gives that migration `--undefinesource`.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import re
 

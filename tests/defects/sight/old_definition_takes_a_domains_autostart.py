@@ -5,6 +5,7 @@ definition there, with no autostart. The control gives that migration `--undefin
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import time
 

@@ -5,6 +5,7 @@ by hand. The control starts the daemon again before that.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import contextlib
 import libvirt

@@ -5,6 +5,7 @@ There is no race: that can be any time before the source returns. In the control
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A5
 
 import time
 

@@ -6,6 +6,7 @@ that the domain is down, and gives a command. The control does not change the co
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A5
 
 import time
 

@@ -5,6 +5,7 @@ reported, and it must keep its checkpoint. In the control that libvirtd does not
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K1
 
 import subprocess
 

@@ -6,6 +6,7 @@ paused there, and gives `virsh destroy` and `virsh start`. The control does not 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: A5
 
 import shutil
 

@@ -6,6 +6,7 @@ With `control`, the backup is from the time of the command for r02.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 import subprocess
 

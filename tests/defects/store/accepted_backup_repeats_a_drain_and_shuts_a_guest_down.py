@@ -5,6 +5,7 @@ operator follows docs/store.md. With `control`, the backup is from just after th
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: K6
 
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, within

@@ -6,6 +6,7 @@ invented outcome. With `control`, the racks reach the restored store at once.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, run, say, start_probed, within

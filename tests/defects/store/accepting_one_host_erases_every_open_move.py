@@ -6,6 +6,7 @@ With `control`, the host is accepted just before the drain.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 
 from restore_lab import Bug, IS_CONTROL, Site, run, start_probed, within

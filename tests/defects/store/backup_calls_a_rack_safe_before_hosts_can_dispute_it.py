@@ -5,6 +5,7 @@ backup is restored. With `control`, the cluster also has one emulated guest, whi
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: E1
 
 import harness
 import json

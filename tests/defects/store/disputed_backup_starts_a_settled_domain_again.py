@@ -6,6 +6,7 @@ With `control`, the backup is from after `vm settle`.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, say, start_probed, within

@@ -5,6 +5,7 @@ With `control`, the certificate of another control host expires.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 import struct
 

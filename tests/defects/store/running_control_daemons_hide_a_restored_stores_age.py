@@ -6,6 +6,7 @@ With `control`, gangway-control is stopped for the restore too.
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 import base64
 

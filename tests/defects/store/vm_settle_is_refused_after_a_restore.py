@@ -5,6 +5,7 @@ source, and advises `virsh destroy`. With `control`, the source's daemon is rest
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: G2
 
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, await_marks_of, run, start_probed, within

@@ -5,6 +5,7 @@ P32: a suspended domain stays suspended. `control` allows a long pause, so that 
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H2
 
 from recorded_case import IS_CONTROL, main, need
 

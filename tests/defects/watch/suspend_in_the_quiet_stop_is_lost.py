@@ -6,6 +6,7 @@ slow disk would, until the command is waiting in libvirtd. `control` suspends on
 """
 
 # Open: expected to fail until this defect is fixed.
+# Breaks: H2
 
 from recorded_case import IS_CONTROL, main, need
 

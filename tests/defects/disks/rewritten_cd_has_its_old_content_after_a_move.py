@@ -5,7 +5,7 @@ new content. After the drain it must still do so: the move must be refused, sinc
 With `control`, that is done just before the drain. Another argument: `libvirt11`."""
 
 # Open: expected to fail until this defect is fixed.
-# Breaks: "the same file or a true copy for each [disk] that it only reads" (docs/libvirt.md)
+# Breaks: H5
 
 import time
 

@@ -5,7 +5,7 @@ host safe to switch off. Once it is off, the guest has no disk.
 With `address` the XML has the host's address. In the control it has "localhost", and the domain stays.
 """
 
-# Breaks: P52 P65
+# Breaks: E1
 
 import atexit
 import subprocess

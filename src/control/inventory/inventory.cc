@@ -194,19 +194,29 @@ Task<> Inventory::clear() {
   }
 }
 
-Task<> Inventory::look_at(std::string host) {
-  if (records_.may_run_domains(host) && racks_.live(host))
-    co_await try_await(fetch(host, kLookTimeout));
+Task<> Inventory::look_at(std::string host) { co_await ask(std::move(host)); }
+
+Task<HostAnswer> Inventory::ask(std::string host) {
+  if (!records_.may_run_domains(host) || !racks_.live(host)) co_return HostAnswer();
+  proto::LibvirtAnswer reply;
+  if (co_await try_await(fetch(host, kLookTimeout), reply)) co_return HostAnswer();
+  HostAnswer answer{.kind = HostAnswer::kListed};
+  try {
+    answer.listing = read_listing(reply).first;
+  } catch (const Error& error) {
+    answer = {.kind = HostAnswer::kFailed, .error = error.what()};
+  }
+  co_return answer;
 }
 
 Task<> Inventory::fetch_in_turn(std::string name, std::string rack) {
   const Time began = now();
-  size_t bytes = 0;
-  const auto failure = co_await try_await(fetch(name, kFetchTimeout), bytes);
+  proto::LibvirtAnswer reply;
+  const auto failure = co_await try_await(fetch(name, kFetchTimeout), reply);
   Host& host = hosts_[name];
   if (failure && host.asked < began) host.error = excerpt(failure->what());
   const double cap = std::max(racks_.uplink(rack).cap_bits_per_second(), kMinCap) / 8.0;
-  const double seconds = bytes / std::min(kShareOfCap * cap, kMaxBytesPerSecond);
+  const double seconds = reply.ByteSizeLong() / std::min(kShareOfCap * cap, kMaxBytesPerSecond);
   host.not_before = now() + std::max(kMinGap, from_seconds(seconds));
   const bool is_wanted = !failure && (!host.judged_at.empty() || due_[name] > began);
   if (!is_wanted) due_[name] = now() + kRecheckInterval;
@@ -214,7 +224,7 @@ Task<> Inventory::fetch_in_turn(std::string name, std::string rack) {
   term_.wake();
 }
 
-Task<size_t> Inventory::fetch(std::string name, Duration timeout) {
+Task<proto::LibvirtAnswer> Inventory::fetch(std::string name, Duration timeout) {
   const auto boot_id = [&] { return value_at(records_.ledger.hosts.all(), name).record.boot_id(); };
   const std::string boot = boot_id();
   const Time asked = now();
@@ -224,17 +234,17 @@ Task<size_t> Inventory::fetch(std::string name, Duration timeout) {
   question.set_timeout_ms(timeout / 1ms);
   ledger::sign_question(question, records_.answer_keys({name}));
   const std::string rack = records_.rack_of(name);
-  const auto reply =
-      co_await racks_.ask<proto::LibvirtAnswers>(rack, question, timeout + kLeaderDelay);
+  auto reply = co_await racks_.ask<proto::LibvirtAnswers>(rack, question, timeout + kLeaderDelay);
   if (reply.answers_size() != 1 || reply.answers(0).host() != name)
     throw Error(Error::kUnknown, "{} has not listed its domains in time", name);
-  if (asked >= hosts_[name].asked && boot == boot_id() && !term_.over() &&
-      !fencing_.is_known_off(name)) {
+  if (boot != boot_id() || term_.over())
+    throw Error(Error::kUnknown, "the list of {} is out of date already", name);
+  if (asked >= hosts_[name].asked && !fencing_.is_known_off(name)) {
     hosts_[name].boot_id = boot;
     absorb(reply.answers(0), asked);
     due_.try_emplace(name, now() + kRecheckInterval);
   }
-  co_return reply.ByteSizeLong();
+  co_return std::move(*reply.mutable_answers(0));
 }
 
 void Inventory::absorb(const proto::LibvirtAnswer& answer, Time asked) {

@@ -2,6 +2,7 @@
 
 #include "control/fencing.h"
 #include "control/inventory/domain_index.h"
+#include "control/inventory/survey.h"
 
 namespace gangway::control {
 
@@ -24,6 +25,7 @@ class Inventory {
 
   // Fetches the host's list now, if it is live. It waits a few seconds at most.
   Task<> look_at(std::string host);
+  Task<HostAnswer> ask(std::string host);  // likewise, for ask_host()
 
   // Whether the hosts that answer promptly have been asked in this term. It stays true.
   bool is_loaded() const { return is_loaded_; }
@@ -72,7 +74,7 @@ class Inventory {
   void follow_host(const std::string& name);
   bool start_fetch(const std::string& name);  // false if its rack has enough under way
   Task<> fetch_in_turn(std::string name, std::string rack);
-  Task<size_t> fetch(std::string name, Duration timeout);  // returns the answer's bytes
+  Task<proto::LibvirtAnswer> fetch(std::string name, Duration timeout);
   void absorb(const proto::LibvirtAnswer& answer, Time asked);
 
   Records& records_;

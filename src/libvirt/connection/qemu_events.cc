@@ -12,6 +12,7 @@ namespace gangway::libvirt {
 namespace {
 
 constexpr size_t kMaxEvents = 64;
+constexpr size_t kMaxOrderedEvents = 1024;
 
 struct Inbox {
   std::mutex mutex;
@@ -25,14 +26,18 @@ void receive(virConnectPtr, virDomainPtr, const char* name, long long seconds, u
   Inbox& inbox = **static_cast<SharedInbox*>(argument);
   const std::lock_guard lock(inbox.mutex);
   const std::string details = json != nullptr ? json : "";
+  std::vector<QemuEvents::Event>& events = inbox.events;
+  const std::string_view kind = name;
+  if (kind == "MIGRATION_PASS" && !events.empty() && events.back().name == kind) events.pop_back();
+  const bool order_counts = kind == "STOP" || kind == "RESUME" || kind.starts_with("MIGRATION");
   const auto repeats = [&](const QemuEvents::Event& old) {
-    const bool is_same = old.details == details && old.name != "STOP";  // each stop counts
-    return old.name == name && (is_same || inbox.events.size() >= kMaxEvents);
+    if (old.name != kind) return false;
+    return order_counts ? events.size() >= kMaxOrderedEvents
+                        : old.details == details || events.size() >= kMaxEvents;
   };
   const Duration age =
       std::chrono::system_clock::now().time_since_epoch() - 1s * seconds - 1us * micros;
-  if (std::ranges::none_of(inbox.events, repeats))
-    inbox.events.push_back({name, details, now() - age});
+  if (std::ranges::none_of(events, repeats)) events.push_back({name, details, now() - age});
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ class QemuEvents {
   };
   struct Seen {
     DomainState state;
-    std::vector<Event> events;  // so far, without repetitions
+    std::vector<Event> events;  // so far, in order; only stops and resumes are ever repeated
   };
 
   // `names` is a regular expression.

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "libvirt/connection/qemu_events.h"
 #include "libvirt/migration/hold.h"
 #include "libvirt/migration/image_links.h"
+#include "libvirt/migration/job_history.h"
 #include "libvirt/migration/state_saver.h"
 
 namespace gangway::libvirt {
@@ -19,6 +19,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
   // Begin.
   Attempt(const std::string& uri, const std::string& uuid, const ImageLinks& images, Hold hold);
+  void check_before_start();  // throws if the guest cannot be saved as it is
   // Starts Perform, as StateSaver does, and the watch. Once, before the calls below.
   void start(const Path& directory, uint64_t memory_bytes, const std::string& prepared_cookie);
 
@@ -28,7 +29,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Cancels the job and throws, if anything has happened to the domain. Returns whether the guest
   // is meant to run, as far as that is known by now.
   bool check();
-  bool was_running_at_begin() const { return at_begin_.state == VIR_DOMAIN_RUNNING; }
+  bool was_running_at_begin() const { return known_.at_begin.state == VIR_DOMAIN_RUNNING; }
   void allow_stop();  // by QEMU itself
   void note_stopped_early() { stopped_early_ = true; }
   bool has_stopped_early() const { return stopped_early_; }
@@ -43,44 +44,37 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool owes_a_suspend() const { return owes_a_suspend_; }
 
  private:
-  using Seen = QemuEvents::Seen;
-
-  Seen look();
-  bool has_heard_of_a_suspend();
-  void note_suspend();
-  std::string describe_change(const Seen& seen);
-  bool is_paused_by_others(const Seen& seen) const;
-  bool stays_stopped(const Seen& seen) const;
+  JobHistory look();
+  JobHistory history_without_libvirtd();
+  JobHistory history_with(std::vector<QemuEvents::Event> events);
+  void note_if_paused(const std::string& run_state);
+  void note_suspend(bool is_suspended);
   bool can_stay_paused();
   bool end_and_keep_pause();
-  void end_job();
-  void finish_restart();
 
+  const std::string uri_;
+  const std::string uuid_;
   const ImageLinks images_;
   const Hold hold_;
   QemuEvents events_;  // before Begin, so that none is missed
   const std::shared_ptr<SourceJob> job_;
-  const DomainState at_begin_;
   std::unique_ptr<StateSaver> saver_;
-  std::atomic<bool> may_stop_ = false;
   std::atomic<bool> stopped_early_ = false;
   std::atomic<bool> is_watched_ = true;
-  std::atomic<bool> was_seen_suspended_ = false;  // when QEMU had no cause to stop it
-  std::once_flag asking_qemu_;
-  std::atomic<bool> was_found_suspended_ = false;  // by that
   std::atomic<bool> owes_a_suspend_ = false;
+  std::once_flag asking_qemu_;
+  std::mutex checking_;  // so that no older look overtakes a newer one
 
-  std::mutex ending_;  // for the next two
-  bool has_ended_ = false;
-  bool stays_paused_ = false;
+  std::mutex ending_;                 // for the next
+  std::optional<bool> stays_paused_;  // once the job has ended
 
-  mutable std::mutex mutex_;  // for the rest
-  // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost.
-  std::optional<QemuEvents> stops_;
-  size_t heard_before_it_ran_ = 0;  // of those events; the guest has been seen to run since
+  std::mutex mutex_;  // for the rest
+  JobHistory known_;  // all but what look() adds
+  // Until allow_stop(). Perform reads the job's connection all the time, so none of these is lost
+  // when libvirtd ends.
+  std::optional<QemuEvents> events_of_job_;
   bool has_noted_suspend_ = false;  // in `hold_`
   std::string change_;
-  std::string saved_run_state_;  // as StreamFilter::run_state()
 };
 
 }  // namespace gangway::libvirt

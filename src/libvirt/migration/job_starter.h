@@ -34,9 +34,10 @@ class JobStarter {
   // moment, unless the domain has one.
   std::string why_libvirt_refuses();
 
- private:
+  // Calls `begin`, which begins a job of any kind, or throws if the domain keeps another's.
   void unless_others_have_one(const std::function<void()>& begin) const;
 
+ private:
   const std::string uri_;
   const std::string uuid_;
   const std::string name_;

@@ -10,6 +10,7 @@
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/offered_xml.h"
 #include "libvirt/migration/old_labels.h"
+#include "libvirt/migration/quiet_stop.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
 #include "libvirt/qemu/display.h"
@@ -95,32 +96,29 @@ void Outgoing::accept(std::string_view answer) {
   prepared_cookie_ = checked_cookie(parsed.cookie());
 }
 
-// Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
 std::optional<Duration> Outgoing::quiet_stop() {
   stalls_.check();
   cancel();
   const auto turn = jobs_.take_turn();
-  auto job = jobs_.begin<SourceJob>();
-  if (!job->is_running()) {
-    jobs_.drop(std::move(job));
-    return Duration();  // QEMU waited for its I/O when it stopped it
-  }
   const ShortSlices slices(memory_.process().pid());
-  hold_.begin_quiet_stop();
-  const Time began = now();
-  job->suspend();
-  job->cancel();
-  const Duration stop = now() - began;
-  // A stop inside the job has another reason, so its user has suspended it since.
-  if (!job->is_running_or_suspended())
-    throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
-  hold_.end();
+  std::optional<Duration> stop;
+  jobs_.unless_others_have_one([&] { stop = stop_quietly(uri_, uuid_, hold_); });
   return stop;
 }
 
 bool Outgoing::has_begun() const { return std::filesystem::exists(notes_ / kHasBegun); }
 
+void Outgoing::start_late_if_qemu_cannot_wait() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Attempt> last = attempt_;
+  lock.unlock();
+  if (!last || is_approaching_ || !last->saver().could_not_wait()) return;
+  last->check();
+  cancel();
+}
+
 void Outgoing::get_ready() {
+  start_late_if_qemu_cannot_wait();
   if (starts_late_) return;
   const auto begun = begin_attempt();
   if (!begun) {
@@ -149,6 +147,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
                                    ? "the domain was changed during its move"
                                    : why_move_must_wait(name_);
     if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
+    begun->check_before_start();
     disks_.check_sizes();
     images_.keep(disks_.check_unchanged(), link_tag_);
   } catch (const Error&) {
@@ -186,6 +185,7 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
   if (!is_approaching_ && !stalls_.check_briefly()) return std::nullopt;
+  start_late_if_qemu_cannot_wait();
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
   // QEMU opens its images again by their paths as it ends its stream. It is better not to come
@@ -323,7 +323,7 @@ void Outgoing::cancel() {
   } else {
     end_attempt(*attempt_, hold_, images_);
   }
-  if (attempt_->has_stopped_early()) starts_late_ = true;
+  if (attempt_->has_stopped_early() || attempt_->saver().could_not_wait()) starts_late_ = true;
   attempt_.reset();
   slices_.reset();
   is_approaching_ = false;

@@ -71,6 +71,7 @@ class Outgoing final : public guest::Departure {
  private:
   std::shared_ptr<Attempt> attempt();
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
+  void start_late_if_qemu_cannot_wait();
   Error explain(Attempt& failed, const Error& error);
   SmallBlocks read_saved_blocks();
   void open_latch();

@@ -204,12 +204,6 @@ bool SourceJob::is_running() {
   return call("asking for its state", state_of).state == VIR_DOMAIN_RUNNING;
 }
 
-bool SourceJob::is_running_or_suspended() {
-  const auto [state, reason] = call("asking for its state", state_of);
-  return state == VIR_DOMAIN_RUNNING ||
-         (state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_USER);
-}
-
 void SourceJob::set_downtime_limit(Duration limit) {
   call("limiting its pause", [limit](virDomainPtr domain) {
     check(virDomainMigrateSetMaxDowntime(domain, limit / 1ms, 0));
@@ -233,7 +227,10 @@ void SourceJob::await_qemu() {
 
 void SourceJob::suspend() {
   if (is_running()) has_suspended_ = true;
-  may_have_suspended_ = true;
+  suspend_again();
+}
+
+void SourceJob::suspend_again() {
   call("pausing it", [](virDomainPtr domain) { check(virDomainSuspend(domain)); });
 }
 

@@ -36,12 +36,11 @@ class SourceJob {
   bool is_running();
   void set_downtime_limit(Duration limit);
   void suspend();
-  bool is_running_or_suspended();  // by its user; only after the end of the job
-  void resume();                   // only after the end of the job
-  void abort();                    // makes perform() fail
-  void await_qemu();               // until its main thread answers, or refuses to
+  void suspend_again();  // for its owner, after the end of the job
+  void resume();         // only after the end of the job
+  void abort();          // makes perform() fail
+  void await_qemu();     // until its main thread answers, or refuses to
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
-  bool may_have_suspended() const { return may_have_suspended_; }
 
   // Gives the job a JobAnchor, for as long as this object lasts. It only warns if it cannot.
   void outlast_daemon(const guest::Process& qemu);
@@ -73,7 +72,6 @@ class SourceJob {
   const int socket_ = connection_.socket();  // of `begun_.domain`
   std::optional<JobAnchor> anchor_;
   std::atomic<bool> has_suspended_ = false;
-  std::atomic<bool> may_have_suspended_ = false;
 };
 
 // The job of a domain that is arriving. Until finish() has returned, libvirt destroys the domain if

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
+constexpr Duration kWaitBeforeParking = 100ms;
 constexpr Duration kRest = 10ms;
 constexpr uint64_t kBytesOfZeroPage = 9;     // in the stream
 constexpr uint64_t kPagesInDowntime = 1024;  // with fewer left, QEMU may stop the guest
@@ -80,13 +80,33 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     narrow_ = [=, this] {
       socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
     };
-    if (waits_for_our_stop_ && !is_suspended) return true;
-    std::exchange(narrow_, nullptr)();
-    read_first_round();
-    return filter_.stage() == Stage::kRunning;
+    if (!waits_for_our_stop_ || is_suspended) {
+      std::exchange(narrow_, nullptr)();
+      read_first_round();
+      if (filter_.stage() != Stage::kRunning) return false;
+    }
   } catch (const Error& error) {
     throw explain(error);
   }
+  waiting_ = std::async(std::launch::async, [this] { park_unless_needed(); });
+  return true;
+}
+
+// A guest that does not run leaves QEMU nothing to free.
+void StateSaver::park_unless_needed() try {
+  const auto is_needed_within = [this](Duration wait) {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, wait, [&] { return is_catching_up_ || is_released_; });
+  };
+  do {
+    if (is_needed_within(kWaitBeforeParking)) return;
+  } while (!job_->is_running());
+  if (is_needed_within(0s) || !is_performing_after(0s) || parking_.park()) return;
+  could_not_wait_ = true;
+  throw Error(Error::kFailed, "QEMU could not be kept waiting for the pause");
+} catch (const Error&) {
+  interrupt();
+  throw;
 }
 
 // It stops where QEMU could not reach the end of the round, even if all the rest were zeros.
@@ -133,11 +153,12 @@ std::optional<Time> StateSaver::stopped_since() {
 }
 
 std::optional<Time> StateSaver::catch_up(Time deadline) {
-  if (!reading_.valid()) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(is_catching_up_, true)) {
     progress_ = {};
+    changed_.notify_all();
     reading_ = std::async(std::launch::async, [this] { read_to_end(); });
   }
-  std::unique_lock lock(mutex_);
   const auto may_stop = [&] {
     return progress_.has_caught_up || progress_.has_stopped || progress_.has_ended;
   };
@@ -174,9 +195,17 @@ void StateSaver::wait_until_stopped() {
 
 void StateSaver::read_to_end() {
   try {
+    if (waiting_.valid()) waiting_.get();
+    // QEMU waits for no leave to save a guest that has been suspended meanwhile.
+    if (narrow_ && !job_->is_running()) std::exchange(narrow_, nullptr)();
+    parking_.unpark();
+    filter_.forget_catching_up();
+    publish_progress(/*has_ended=*/false);
     std::optional<uint64_t> written_when_released;
     for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
+      const bool may_be_idling = parking_.may_be_idling();
       filter_.feed(bytes);
+      if (may_be_idling) filter_.forget_catching_up();
       if (narrow_ && filter_.has_caught_up() && filter_.stage() == Stage::kRunning)
         std::exchange(narrow_, nullptr)();
       publish_progress(/*has_ended=*/false);

@@ -3,9 +3,7 @@
 #include <condition_variable>
 #include <future>
 
-#include "libvirt/migration/phases.h"
-#include "libvirt/qemu/stream.h"
-#include "libvirt/qemu/stream_socket.h"
+#include "libvirt/migration/parking.h"
 
 namespace gangway::libvirt {
 
@@ -13,6 +11,7 @@ namespace gangway::libvirt {
 //
 // QEMU cannot be told to skip the guest's RAM, and stops the guest once it has sent nearly all of
 // it. But it waits while nobody reads. So this chooses the time of the pause by when it reads.
+// If it must wait for longer than a moment while the guest runs, it is parked.
 // Where both ends have `switchover-ack`, QEMU waits for a leave that never comes, and the guest
 // stops only when this suspends it. Otherwise it may stop while a slow round is being sent.
 //
@@ -59,6 +58,9 @@ class StateSaver {
   bool is_performing_after(Duration wait) const {
     return performed_.wait_for(wait) != std::future_status::ready;
   }
+  bool waits_for_our_stop() const { return waits_for_our_stop_; }
+  // Whether it has interrupted the stream, because QEMU could not be parked.
+  bool could_not_wait() const { return could_not_wait_; }
   // From when the guest has stood still, if the stream has shown that. It does not block.
   std::optional<Time> stopped_since();
 
@@ -72,6 +74,7 @@ class StateSaver {
   };
 
   void read_first_round();
+  void park_unless_needed();
   void read_to_end();
   void let_qemu_rest();
   void hold_qemu();
@@ -82,17 +85,21 @@ class StateSaver {
   const std::shared_ptr<StreamSocket> socket_;
   const std::shared_future<std::string> performed_;
   const bool waits_for_our_stop_;
-  StreamFilter filter_;           // only the thread that reads uses it, and the next two
+  StreamFilter filter_;  // only the thread that reads uses it, and the next three
+  Parking parking_{*job_, *socket_, filter_, waits_for_our_stop_};
   std::function<void()> narrow_;  // the socket, if that is yet to be done
   bool was_held_ = false;
+  std::atomic<bool> could_not_wait_ = false;
 
-  mutable std::mutex mutex_;  // for the next three, and for setting suspending_
+  mutable std::mutex mutex_;  // for the next five, and for setting suspending_
   std::condition_variable changed_;
   Progress progress_;
+  bool is_catching_up_ = false;
   bool is_suspended_ = false;
   bool is_released_ = false;
   // These are last, since their destructors wait for their threads.
   std::shared_future<void> suspending_;
+  std::shared_future<void> waiting_;
   std::shared_future<void> reading_;
 };
 

@@ -271,9 +271,10 @@ bool StreamFilter::read_footer(Cursor& in, uint64_t id) const {
 
 bool StreamFilter::read_end_of_section(Cursor& in) {
   if (!read_footer(in, ram_section_.value_or(0))) return false;
-  if (!std::exchange(section_has_pages_, false) && stage_ == Stage::kRunning &&
-      pages_left_in_first_round() == 0) {
-    has_caught_up_ = has_been_idle_ = true;
+  ++counts_.sections;
+  if (!std::exchange(section_has_pages_, false) && stage_ == Stage::kRunning) {
+    ++counts_.empty_sections;
+    if (pages_left_in_first_round() == 0) has_caught_up_ = has_been_idle_ = true;
   }
   if (stage_ == Stage::kHeader) {
     header_ += in.record();
@@ -311,6 +312,7 @@ void StreamFilter::count_page(uint64_t page) {
   }
   next_page_ = page + 1;
   ++pages_in_round_;
+  ++counts_.pages;
   section_has_pages_ = true;
 }
 

@@ -61,6 +61,13 @@ class StreamFilter {
   bool has_caught_up() const { return has_caught_up_; }
   // Whether QEMU has found next to nothing to send, since the last such call.
   bool has_been_idle() { return std::exchange(has_been_idle_, false); }
+  void forget_catching_up() { has_caught_up_ = has_been_idle_ = false; }
+  struct Counts {
+    uint64_t pages = 0;
+    uint64_t sections = 0;
+    uint64_t empty_sections = 0;
+  };
+  Counts counts() const { return counts_; }  // of RAM, so far
 
   // At the end of the stream. These throw Error::kCorrupt unless the stage is kComplete.
   void check_complete() const;
@@ -118,6 +125,7 @@ class StreamFilter {
   bool has_caught_up_ = false;
   bool section_has_pages_ = false;
   bool has_been_idle_ = false;
+  Counts counts_;
 
   std::string header_;  // all that is kept of the stream until its first page
   bool announces_switchover_ = false;

@@ -23,7 +23,8 @@ class StreamSocket {
   size_t max_bytes_ahead() const;
   // Makes that about 2.5 times `bytes` from now on, at some cost in speed.
   void narrow(const guest::Process& qemu, size_t bytes);
-  void widen();                    // undoes that, if it can
+  void widen();  // undoes that, if it can
+  uint64_t bytes_read() const { return bytes_read_; }
   uint64_t bytes_written() const;  // by QEMU so far, whether or not they have been read
 
   // Makes QEMU's migration fail, unless it has ended, and ends the calls above.

@@ -118,6 +118,17 @@ class Site:
             self.start_daemon(name)
         self.connect(*names)
 
+    def start_own_etcd(self, name):
+        """One member, as docs/store.md describes it."""
+        clients, peers = f"https://{self.ip(name)}:7379", f"http://{self.ip(name)}:7380"
+        flags = {"name": name, "data-dir": self.folder / name, "initial-cluster": f"{name}={peers}"}
+        flags["listen-client-urls"] = flags["advertise-client-urls"] = clients
+        flags["listen-peer-urls"] = flags["initial-advertise-peer-urls"] = peers
+        flags |= {"cert-file": self.pki / f"{name}.pem", "key-file": self.pki / f"{name}.key"}
+        flags |= {"trusted-ca-file": self.pki / "control-ca.pem", "client-cert-auth": "true"}
+        flags["client-crl-file"] = self.pki / "revoked.pem"
+        self.start(name, "etcd", *(f"--{flag}={value}" for flag, value in flags.items()))
+
     def connect(self, *controls):
         self.configure("ada", {"api": [f"{self.ip(each)}:7443" for each in controls]})
         assert within(90, lambda: self.gangway("vm", "list").returncode == 0), "no API"

@@ -34,7 +34,7 @@ layer(libvirt/qemu gangway_libvirt_connection)
 layer(libvirt/storage gangway_libvirt_qemu)
 layer(libvirt/checks gangway_libvirt_storage)
 layer(libvirt/inventory gangway_libvirt_checks)
-layer(libvirt/migration gangway_libvirt_checks)
+layer(libvirt/migration gangway_libvirt_inventory)
 layer(libvirt/host gangway_libvirt_inventory gangway_libvirt_migration)
 add_library(gangway_libvirt ALIAS gangway_libvirt_host)  # for tests
 layer(etcd gangway_net absl::strings)

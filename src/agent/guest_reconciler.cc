@@ -257,6 +257,10 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
   for (const auto& local_guest : local_guests) {
     if (ledger::may_run(record, self_, local_guest->instance()) == RunDecision::kEnd ||
         !local_guest->vmm().is_alive()) {
+      if (!is_own) {
+        co_await move::make_owed_check(ledger_, local_guest,
+                                       guests_.directory_of(local_guest->instance()));
+      }
       co_await guests_.destroy(local_guest);
     } else if (local_guest->instance() == record.instance()) {
       own = local_guest;

@@ -7,6 +7,7 @@
 namespace gangway::move {
 
 constexpr int kMaxPauseReports = 30;
+constexpr char kOwedCheck[] = "owed-check";  // has an UncommittedMove
 
 Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecord record,
                            std::shared_ptr<guest::LocalGuest> paused) {
@@ -28,6 +29,37 @@ Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecor
     change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
   }
   co_await ledger.retry_until_answered(change);
+}
+
+void note_owed_check(const Path& directory, uint64_t move, const page::Digest& root,
+                     const page::Digest& device_state) {
+  proto::UncommittedMove note;
+  note.mutable_move()->set_id(move);
+  note.set_root(std::string(as_text(root.bytes)));
+  note.set_device_state_digest(std::string(as_text(device_state.bytes)));
+  try {
+    replace_unsynced_file(directory / kOwedCheck, note.SerializeAsString());
+  } catch (const std::exception& error) {
+    spdlog::warn("noting a move's root: {}", error.what());
+  }
+}
+
+void forget_owed_check(const Path& directory) {
+  std::error_code ignored;
+  std::filesystem::remove(directory / kOwedCheck, ignored);
+}
+
+Task<> make_owed_check(ledger::FencedLedgerClient& ledger,
+                       std::shared_ptr<guest::LocalGuest> paused, Path directory) {
+  if (!std::filesystem::exists(directory / kOwedCheck) || !paused->vmm().is_alive()) co_return;
+  proto::GuestRecord record;
+  *record.mutable_definition() = paused->definition();
+  if (!record.mutable_uncommitted()->ParseFromString(read_file(directory / kOwedCheck))) co_return;
+  // The note may be of an aborted move, after which the guest ran on.
+  const auto pause = PauseNote::read(directory);
+  if (pause && pause->move == record.uncommitted().move().id() && pause->ended == Time::max())
+    co_await check_after_restart(ledger, record, paused);
+  forget_owed_check(directory);
 }
 
 Task<> report_outlasting_pause(ledger::Client& ledger, const guest::LocalGuest& instance,

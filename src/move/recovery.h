@@ -13,6 +13,15 @@ namespace gangway::move {
 Task<> check_after_restart(ledger::FencedLedgerClient& ledger, proto::GuestRecord record,
                            std::shared_ptr<guest::LocalGuest> paused);
 
+// A move commits without the check of a source that is silent, and the ledger then drops the root.
+// So the source notes that root in the instance's `directory`, until it has reported its check.
+void note_owed_check(const Path& directory, uint64_t move, const page::Digest& root,
+                     const page::Digest& device_state);
+void forget_owed_check(const Path& directory);
+// Makes that check, if it is owed. It comes before the end of a paused copy that was handed over.
+Task<> make_owed_check(ledger::FencedLedgerClient& ledger,
+                       std::shared_ptr<guest::LocalGuest> paused, Path directory);
+
 // For an instance that runs: reports the pause that it has just come out of, if there was one.
 Task<> report_outlasting_pause(ledger::Client& ledger, const guest::LocalGuest& instance,
                                Path directory);

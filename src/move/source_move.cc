@@ -5,6 +5,7 @@
 #include "move/guest_pages.h"
 #include "move/loading.h"
 #include "move/phase.h"
+#include "move/recovery.h"
 #include "move/wind_down.h"
 
 namespace gangway::move {
@@ -153,6 +154,7 @@ Task<RunDecision> SourceMove::report_check() {
   proto::ChangeGuest change = ledger::checked_request(order_.guest(), handover_.move(), check_);
   *change.mutable_checked()->mutable_stats() = stats_;
   const auto record = co_await ledger_.retry_until_answered(change);
+  forget_owed_check(directory_);
   if (record && record->uncommitted().move().has_stats()) co_return decision_;
   // The move may have ended before the report arrived.
   co_await report_stats();
@@ -301,6 +303,7 @@ Task<> SourceMove::finalize(Switchover& switchover) {
   const Time deadline = opened_->budget.abort_at(paused_at);
   switchover.count_from(paused_at);
   if (guest_->definition().has_libvirt()) opened_->departing.note_lasting_pause(order_.id());
+  note_owed_check(directory_, order_.id(), switchover.root(), switchover.state_digest());
   auto final_message = switchover.make_finalize();
   final_message.body.set_sent_at_ns(precopy_->preparer().destination_clock().nanoseconds_at(now()));
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();

@@ -97,7 +97,9 @@ Task<> Switchover::save_device_state(Time deadline) {
     packed_state_ = co_await send_device_state(destination_, device_state_, deadline);
   });
   both.start([&]() -> Task<> {
-    root_ = co_await guest_.table().root(as_bytes(device_state_), Priority::kUrgent);
+    const auto hash = [&] { return page::sha256(as_bytes(device_state_)); };
+    state_digest_ = co_await compute().run(hash, Priority::kUrgent);
+    root_ = co_await guest_.table().root_with_digest(state_digest_, Priority::kUrgent);
   });
   co_await both.join();
 }

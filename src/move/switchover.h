@@ -32,6 +32,8 @@ class Switchover {
   Task<proto::Finalized> send_root(net::WithPayload<proto::Finalize> message,
                                    std::function<Task<>()> let_go, Time deadline);
 
+  const page::Digest& root() const { return root_; }
+  const page::Digest& state_digest() const { return state_digest_; }
   const proto::PauseStats& stats() const { return stats_; }  // as far as it has come
   void count_from(Time paused_at);  // in those, if the pause has begun later than was thought
 
@@ -63,6 +65,7 @@ class Switchover {
   bool pages_were_late_ = true;
   std::string device_state_;
   Buffer packed_state_;  // its first piece
+  page::Digest state_digest_{};
   page::Digest root_{};
   proto::PauseStats stats_;
 };

@@ -215,6 +215,7 @@ Task<> Settler::end_process() {
 // succeed on the stopped domain, and never reach the guest. So the definition goes in the same
 // step, even one that was edited too late to follow the guest.
 Task<> Settler::end_spare_copy() {
+  co_await move::make_owed_check(parts_.ledger, instance_, directory_);
   const bool was_edited = co_await is_edited();
   std::string kept;  // if this fails, the next step undefines it
   const auto keep = [&](DomainHost& host) { return host.prepare_to_undefine(domain_.uuid()); };

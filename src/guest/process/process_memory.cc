@@ -27,6 +27,15 @@ File try_open(const Process& process, std::string_view name) {
       ::open(fmt::format("/proc/{}/{}", process.pid(), name).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
+File open_mapped(const Process& process, uint64_t begin, uint64_t end) {
+  return try_open(process, fmt::format("map_files/{:x}-{:x}", begin, end));
+}
+
+bool is_on(int64_t file_system, const File& file) {
+  struct statfs system{};
+  return ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == file_system;
+}
+
 std::vector<procfs::Region> mappings_of(const Process& process) {
   const auto maps = procfs::read(process.pid(), "maps");
   if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process.pid()));
@@ -63,7 +72,8 @@ ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool ma
       pagemap_(process_.pid()),
       mem_(try_open(process_, "mem")),
       merged_pages_(try_open(process_, "ksm_merging_pages")),
-      is_anonymous_(blocks_.size()) {
+      is_anonymous_(blocks_.size()),
+      is_shared_file_(blocks_.size()) {
   for (const Block& block : blocks_) {
     if ((block.address | block.bytes) % kPageSize != 0) {
       throw Error(Error::kInvalid, "a guest's memory must be a whole number of 4 KiB pages");
@@ -87,6 +97,10 @@ void ProcessMemory::look_at_mappings() const {
       if (is_anonymous && region.begin <= covered) covered = std::max(covered, region.end);
     }
     is_anonymous_[i] = covered >= blocks_[i].address + blocks_[i].bytes;
+    is_shared_file_[i] = std::ranges::any_of(regions, [&](const procfs::Region& region) {
+      return region.shared && region.offset == 0 &&
+             blocks_[i] == Block{region.begin, region.end - region.begin};
+    });
   }
 }
 
@@ -94,10 +108,7 @@ bool ProcessMemory::has_hugetlb() const {
   return std::ranges::any_of(mappings_of(process_), [&](const procfs::Region& region) {
     const auto is_in = [&](const Block& block) { return overlap(region, block); };
     if (region.file.inode == 0 || std::ranges::none_of(blocks_, is_in)) return false;
-    const File file =
-        try_open(process_, fmt::format("map_files/{:x}-{:x}", region.begin, region.end));
-    struct statfs system{};
-    return ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == HUGETLBFS_MAGIC;
+    return is_on(HUGETLBFS_MAGIC, open_mapped(process_, region.begin, region.end));
   });
 }
 
@@ -168,8 +179,24 @@ void ProcessMemory::copy(bool writes, std::span<const PageNumber> pages, Bytes h
   if (!writes) throw_if_gone();
 }
 
-// A hole in a file says nothing of a page. A private mapping keeps its written pages elsewhere, and
-// the file may no longer be the one that is mapped.
+// Reading a hole of shared memory would allocate it, which a guest's memory limit may not allow. So
+// this asks the file that is mapped now. tmpfs takes a page in swap for data.
+void ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> found) const {
+  if (std::ranges::count(found, Residence::kElsewhere) == 0) return;
+  const Block& block = blocks_[run.block];
+  const File file = open_mapped(process_, block.address, block.address + block.bytes);
+  if (!is_on(TMPFS_MAGIC, file)) return;
+  off_t next_data = -1;
+  for (size_t i = 0; i < found.size(); ++i) {
+    if (found[i] != Residence::kElsewhere) continue;
+    const off_t offset = run.part.address - block.address + i * kPageSize;
+    if (next_data < offset) next_data = ::lseek(file.descriptor(), offset, SEEK_DATA);
+    if (next_data < 0 && errno == ENXIO) next_data = block.bytes;
+    if (offset < next_data) found[i] = Residence::kHole;
+  }
+}
+
+// A hole in the file of a private mapping says nothing, since that keeps written pages elsewhere.
 std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> pages) const {
   std::vector<Residence> found(pages.size(), Residence::kElsewhere);
   for (const Run& run : runs_of(pages)) {
@@ -179,6 +206,7 @@ std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> page
       if (states[i] == Pagemap::kPresent) part[i] = Residence::kResident;
       if (states[i] == 0 && is_anonymous_[run.block]) part[i] = Residence::kHole;
     }
+    if (is_shared_file_[run.block]) find_holes_in_file(run, part);
   }
   return found;
 }

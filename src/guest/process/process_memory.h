@@ -48,6 +48,7 @@ class ProcessMemory final : public Memory {
 
   bool has_hugetlb() const;
   std::vector<Run> runs_of(std::span<const PageNumber> pages) const;
+  void find_holes_in_file(const Run& run, std::span<Residence> found) const;
   bool has_merged_pages() const;
   void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
   Doubt why_untrackable() const;
@@ -61,7 +62,8 @@ class ProcessMemory final : public Memory {
   const File mem_;
   const File merged_pages_;  // none on a kernel without KSM
   mutable std::atomic<Time> unmerged_at_;
-  mutable std::vector<std::atomic<bool>> is_anonymous_;  // and private; for each block
+  mutable std::vector<std::atomic<bool>> is_anonymous_;    // and private; for each block
+  mutable std::vector<std::atomic<bool>> is_shared_file_;  // one mapping, from its start
   std::atomic<bool> is_hugetlb_ = false;
 
   std::unique_ptr<DirtyLog> dirty_log_;

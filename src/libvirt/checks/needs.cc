@@ -8,6 +8,7 @@
 
 #include "libvirt/checks/foresight.h"
 #include "libvirt/checks/huge_pages.h"
+#include "libvirt/checks/same_servers.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -111,6 +112,7 @@ Set Needs::of(pugi::xml_node domain) {
     needs.insert((written ? "write " : "read ") + path.string());
   }
   needs.merge(ceph_needs_of(domain));
+  needs.merge(server_needs_of(domain));
   if (const std::string user = user_of_files(connection_, domain, domain); !user.empty())
     needs.insert("user " + user);
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
@@ -140,6 +142,7 @@ std::string Needs::place_of(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
   if (kind == "ceph") return "Ceph";
+  if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
   const bool is_of_content = Set{"content", "original", "duplicate"}.contains(kind);
   if (is_of_content || Set{"storage", "copy", "volume", "alone"}.contains(kind)) {
@@ -181,6 +184,7 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "user") return why_user_differs(connection_, word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (kind == "ceph") return ceph_.why_unmet(connection_, words, allowed_);
+  if (kind == "server" || kind == "cluster") return why_server_differs(need, allowed_);
   if (kind == "model") return why_no_model(words);
   if (auto reason = foresee(connection_, need, neighbours_, allowed_)) return *reason;
   if (kind == "listed") return why_forbidden("write " + rest(words), Allowed(allowed_, Author()));

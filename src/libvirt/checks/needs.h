@@ -12,7 +12,7 @@
 //   user ID            its QEMUs run as that user
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
-// So is each access of access.h, and each need of foresight.h and ceph.h.
+// So is each access of access.h, and each need of foresight.h, ceph.h and same_servers.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once

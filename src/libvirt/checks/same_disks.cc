@@ -38,6 +38,24 @@ void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk
   throw Error(Error::kConflict, "its disks were changed during its move");
 }
 
+// A mirror may have the identity of its original. If a file there has another age, it is compared.
+bool is_same_file(const proto::OpenDisk& theirs, const OpenDisk& own) {
+  return theirs.identity() == own.facts.identity() &&
+         (is_local_storage(theirs.identity()) || theirs.modified() == own.modified);
+}
+
+// `copies` were found to have the content of the other host's files.
+void check_not_rewritten(const std::vector<OpenDisk>& copies,
+                         const std::vector<OpenDisk>& present) {
+  for (const OpenDisk& copy : copies) {
+    const auto is_same = [&](const OpenDisk& disk) {
+      return disk.facts.name() == copy.facts.name() && disk.modified == copy.modified;
+    };
+    if (std::ranges::none_of(present, is_same))
+      throw Error(Error::kConflict, "{:.200} was written to during its move", copy.path.string());
+  }
+}
+
 struct Reading {
   std::shared_future<std::string> digest;
   std::pair<int64_t, int64_t> ctime;  // the file's, when the reading began
@@ -164,7 +182,20 @@ std::vector<uint64_t> SourceDisks::find_sizes() const {
   });
 }
 
-void SourceDisks::check_sizes() const {
+// libvirt numbers each image that it gives to a QEMU, and never uses a number again.
+std::vector<unsigned> SourceDisks::find_indexes() const {
+  return call(uri_, uuid_, [uuid = uuid_](virConnectPtr to) {
+    const pugi::xml_document xml = parse_xml(xml_of(get_domain(to, uuid)));
+    std::vector<unsigned> indexes;
+    for (const pugi::xpath_node& index : xml.select_nodes("domain/devices/disk//@index"))
+      indexes.push_back(index.attribute().as_uint());
+    return indexes;
+  });
+}
+
+void SourceDisks::check_as_opened() const {
+  if (find_indexes() != offered_indexes_)
+    throw Error(Error::kConflict, "its disks were changed during its move");
   if (find_sizes() != offered_sizes_)
     throw Error(Error::kConflict, "one of its disks was resized during its move");
 }
@@ -184,13 +215,16 @@ std::string SourceDisks::obstacle() const {
 }
 
 void SourceDisks::add_to(proto::DomainOffer& offer) {
+  offered_indexes_ = find_indexes();
   offered_ = find_and_check();
+  copied_.clear();
   offered_sizes_ = find_sizes();
-  for (const OpenDisk& disk : offered_) *offer.add_disks() = disk.facts;
+  for (const OpenDisk& disk : offered_)
+    (*offer.add_disks() = disk.facts).set_modified(disk.modified);
   offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
 }
 
-void SourceDisks::check_copies(const proto::DomainAnswer& answer) const {
+void SourceDisks::check_copies(const proto::DomainAnswer& answer) {
   std::vector<OpenDisk> copied;
   std::ranges::copy_if(offered_, std::back_inserter(copied), [&](const OpenDisk& disk) {
     return !disk.facts.written() && answer.copies().contains(disk.facts.name());
@@ -201,11 +235,13 @@ void SourceDisks::check_copies(const proto::DomainAnswer& answer) const {
     throw Error(Error::kNoRoom, "the destination's {:.200} has other content than {} has here",
                 copied[i].path.string(), copied[i].facts.name());
   }
+  copied_ = std::move(copied);
 }
 
 std::vector<OpenDisk> SourceDisks::check_unchanged() const {
   std::vector<OpenDisk> disks = find();
   check_equal(offered_, disks);
+  check_not_rewritten(copied_, disks);
   return disks;
 }
 
@@ -230,7 +266,7 @@ DestinationDisks::DestinationDisks(std::string uri, std::string uuid, guest::Pro
           uri_, uuid_, [access, allowed](virConnectPtr) { return why_forbidden(access, allowed); });
       if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
     }
-    if (is_offered && theirs->identity() == own.facts.identity()) continue;
+    if (is_offered && is_same_file(*theirs, own)) continue;
     if (!is_offered || own.facts.written() || theirs->bytes() != own.facts.bytes()) {
       throw Error(Error::kNoRoom, "the destination would give it another disk for {:.100}: {:.200}",
                   own.facts.name(), own.path.empty() ? "its pool differs" : own.path.string());
@@ -253,7 +289,10 @@ void DestinationDisks::add_to(proto::DomainAnswer& answer) const {
 }
 
 void DestinationDisks::check_unchanged() const {
-  if (!open_.empty()) check_equal(open_, find());
+  if (open_.empty()) return;
+  const std::vector<OpenDisk> disks = find();
+  check_equal(open_, disks);
+  check_not_rewritten(copies_, disks);
 }
 
 }  // namespace gangway::libvirt

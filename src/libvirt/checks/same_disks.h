@@ -19,24 +19,27 @@ class SourceDisks {
   void add_to(proto::DomainOffer& offer);
   const std::vector<OpenDisk>& offered() const { return offered_; }
   // Throws Error::kNoRoom if a copy at the destination has other content.
-  void check_copies(const proto::DomainAnswer& answer) const;
+  void check_copies(const proto::DomainAnswer& answer);
   // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open
   // now.
   std::vector<OpenDisk> check_unchanged() const;
-  // Likewise, for the sizes that the guest sees. The destination's QEMU has read them as it
-  // started, and a SCSI disk's is not in the device state.
-  void check_sizes() const;
+  // Likewise, for what the destination's QEMU has read as it started, and never reads again: the
+  // size of a SCSI disk, say, or the key of an image that has since been made and opened anew.
+  void check_as_opened() const;
 
  private:
   std::vector<OpenDisk> find() const;
   std::vector<OpenDisk> find_and_check() const;
   std::vector<uint64_t> find_sizes() const;
+  std::vector<unsigned> find_indexes() const;
 
   const std::string uri_;
   const std::string uuid_;
   const guest::Process qemu_;
   std::vector<OpenDisk> offered_;
   std::vector<uint64_t> offered_sizes_;
+  std::vector<unsigned> offered_indexes_;
+  std::vector<OpenDisk> copied_;  // those of which the destination has a copy
 };
 
 class DestinationDisks {

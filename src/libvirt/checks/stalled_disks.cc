@@ -106,7 +106,8 @@ std::string find_stalled_disk(virConnectPtr connection, const std::string& uuid,
   }
   const pugi::xml_document xml = xml_without_waiting(domain);
   for (const pugi::xml_node disk : xml.first_child().child("devices").children("disk")) {
-    if (!is_served_to_qemu(connection, disk)) continue;
+    // QEMU refuses a read from an open tray, and does not count it.
+    if (!is_served_to_qemu(connection, disk) || disk.select_node("target[@tray='open']")) continue;
     if (!completes_a_read(domain, disk, deadline) ||
         !completes_its_requests(domain, disk, deadline))
       return disk.child("target").attribute("dev").value();

@@ -76,7 +76,7 @@ bool awaits_finish(const std::string& name) {
 
 // libvirtd holds a lock on its pid files, whose content may be left from one that has died. A
 // domain that is called "driver" takes the first file for its QEMU, and removes it when it stops.
-std::optional<pid_t> find_libvirtd() {
+static std::optional<std::pair<pid_t, Path>> libvirtd_and_its_file() {
   for (const Path& path : {Path(kStateDirectory) / "driver.pid", Path("/run/virtqemud.pid"),
                            Path("/run/libvirtd.pid")}) {
     const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -85,9 +85,22 @@ std::optional<pid_t> find_libvirtd() {
       continue;
     std::string program;
     std::ifstream(fmt::format("/proc/{}/comm", lock.l_pid)) >> program;
-    if (program == "libvirtd" || program == "virtqemud") return lock.l_pid;
+    if (program == "libvirtd" || program == "virtqemud") return std::pair(lock.l_pid, path);
   }
   return std::nullopt;
+}
+
+std::optional<pid_t> find_libvirtd() {
+  const auto found = libvirtd_and_its_file();
+  return found ? std::optional(found->first) : std::nullopt;
+}
+
+std::optional<std::filesystem::file_time_type> start_of_libvirtd() {
+  const auto found = libvirtd_and_its_file();
+  if (!found) return std::nullopt;
+  std::error_code gone;
+  const auto written = std::filesystem::last_write_time(found->second, gone);
+  return gone ? std::nullopt : std::optional(written);
 }
 
 guest::Process find_process(const proto::LibvirtDomain& domain) {

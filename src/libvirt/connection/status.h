@@ -28,7 +28,8 @@ bool is_arriving(const std::string& name);
 bool awaits_finish(const std::string& name);
 
 std::optional<pid_t> find_libvirtd();
-guest::Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it throws Error
+std::optional<std::filesystem::file_time_type> start_of_libvirtd();  // the one that runs
+guest::Process find_process(const proto::LibvirtDomain& domain);     // its QEMU; it throws Error
 bool has_process(const proto::LibvirtDomain& domain);
 
 }  // namespace gangway::libvirt

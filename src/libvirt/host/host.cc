@@ -310,16 +310,7 @@ class Host final : public guest::DomainHost {
   Path moves_dir() const override { return kMoveFiles; }
 
   void install_hook() override {
-    const std::lock_guard lock(installing_);
-    if (write_start_hook()) {
-      is_hook_new_ = true;
-      reload_libvirtd();  // at once, since the list may wait. A libvirtd that is starting ignores
-                          // it
-    }
-    if (!is_hook_new_) return;
-    list();  // if it throws, the next call tries again
-    reload_libvirtd();
-    is_hook_new_ = false;
+    put_start_hook_in_force([this] { list(); });
   }
 
   void park_autostart(const proto::LibvirtDomain& domain) override {
@@ -418,8 +409,6 @@ class Host final : public guest::DomainHost {
   Preparations prepared_;
   std::mutex using_placeholders_;                                   // for the next
   std::map<std::string, std::weak_ptr<void>> placeholders_in_use_;  // by UUID
-  std::mutex installing_;                                           // for the hook, and the next
-  bool is_hook_new_ = false;  // so libvirtd may not know of it
 };
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
+#include <thread>
 
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/autostart.h"
@@ -16,10 +18,18 @@ constexpr char kHook[] = "/etc/libvirt/hooks/qemu.d/gangway-move";
 // A link to it, so that libvirtd also runs it before it reads its domains.
 constexpr char kDaemonHook[] = "/etc/libvirt/hooks/daemon.d/gangway-move";
 
-constexpr char kScript[] = R"(#!/bin/sh
+// Each of libvirt's daemons names its process here when it runs the hook, as it starts or reloads.
+// The name of its program follows.
+constexpr char kReceipt[] = "/run/libvirt/gangway.hook-of-";
+constexpr std::array kDaemons{"libvirtd", "virtqemud"};
+constexpr Duration kReloadTimeout = 10s;
+constexpr Duration kBetweenReloads = 1s;
+
+constexpr char kScript[] = R"sh(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain whose move has not been settled,
 # and from taking the disks away from a guest when the spare copy of its move ends.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
+[ "$0" != {1} ] || {{ cat /proc/$PPID/stat >{6}$$ && mv {6}$$ "{6}$(cat /proc/$PPID/comm)"; }}
 case $2 in prepare | stopped | release) ;; *) exit 0 ;; esac
 while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do :; done
 {5}
@@ -28,21 +38,25 @@ IFS='<>' read -r indent tag title rest
 [ -f "{0}/$uuid" ] || [ "$tag $title" = "title {4}" ] || exit 0
 printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out, or see "gangway vm settle --help"\n' "$1" >&2
 exit 1
-)";
+)sh";
+
+bool has_libvirtd_run_it() {
+  return std::ranges::any_of(kDaemons, [](const std::string& daemon) {
+    return guest::Process::find(kReceipt + daemon).has_value();
+  });
+}
 
 }  // namespace
 
-void reload_libvirtd() {
-  if (const std::optional<pid_t> libvirtd = find_libvirtd()) ::kill(*libvirtd, SIGHUP);
-}
-
-bool write_start_hook() {
+void write_start_hook() {
   namespace fs = std::filesystem;
   const std::string script =
       fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot,
-                  kPlaceholderTitle, script_for_spare_marks());
-  if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return false;
+                  kPlaceholderTitle, script_for_spare_marks(), kReceipt);
+  if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return;
   spdlog::info("writing libvirt's hook {}", kHook);
+  // libvirtd may have reloaded while the hook was gone.
+  for (const std::string daemon : kDaemons) fs::remove(kReceipt + daemon);
   const Path directory = Path(kHook).parent_path(), of_daemon = Path(kDaemonHook).parent_path();
   fs::create_directories(directory);
   replace_file(kHook, script, 0755);
@@ -50,7 +64,34 @@ bool write_start_hook() {
   fs::remove(kDaemonHook);
   fs::create_symlink(kHook, kDaemonHook);
   for (const Path& each : {of_daemon, directory / "..", directory / "../.."}) sync_directory(each);
-  return true;
+}
+
+void reload_libvirtd() {
+  if (const std::optional<pid_t> libvirtd = find_libvirtd()) ::kill(*libvirtd, SIGHUP);
+}
+
+void put_start_hook_in_force(const std::function<void()>& call_libvirtd) {
+  static std::mutex one_at_a_time;
+  const std::lock_guard lock(one_at_a_time);
+  write_start_hook();
+  if (has_libvirtd_run_it()) return;
+  reload_libvirtd();  // at once, since the call may wait
+  try {
+    call_libvirtd();
+  } catch (const Error&) {
+    if (find_libvirtd()) throw;
+    return;  // the next one finds the hook as it starts
+  }
+  const Time deadline = now() + kReloadTimeout;
+  for (Time again = now() + kBetweenReloads; !has_libvirtd_run_it();) {
+    if (now() > deadline)
+      throw Error(Error::kUnknown, "libvirtd has not run the hook {}; restart libvirtd", kHook);
+    if (now() > again) {
+      reload_libvirtd();
+      again = now() + kBetweenReloads;
+    }
+    std::this_thread::sleep_for(5ms);
+  }
 }
 
 }  // namespace gangway::libvirt

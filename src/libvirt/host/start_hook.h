@@ -1,9 +1,15 @@
 // The hook that DomainHost::install_hook() describes. Any thread may call, and the calls block.
 #pragma once
 
+#include <functional>
+
 namespace gangway::libvirt {
 
-bool write_start_hook();  // returns false if it was in place
+void write_start_hook();  // unless it is in place
+
+// Does that too. Returns once the running libvirtd has run it, or if none
+// runs, and otherwise throws Error. `call_libvirtd` makes any call, and throws if that fails.
+void put_start_hook_in_force(const std::function<void()>& call_libvirtd);
 
 // libvirtd looks for hooks only as it starts, and when it is told to reload. It ignores that order
 // until it has begun to answer calls.

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "base/names.h"
 #include "base/units.h"
-#include "libvirt/storage/identity.h"
+#include "libvirt/storage/servers.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -60,9 +60,9 @@ std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
 }
 
 bool has_disk_of_own_server(pugi::xml_node domain) {
-  const std::string path = fmt::format(
-      "devices/disk[@type='vhostuser' or @type='vhostvdpa' or .//source/host[{}]]", kIsOwnHost);
-  return !!domain.select_node(path.c_str());
+  const auto is_own = [](const pugi::xpath_node& of) { return is_served_by_own_host(of.node()); };
+  return domain.select_node("devices/disk[@type='vhostuser' or @type='vhostvdpa']") ||
+         std::ranges::any_of(domain.select_nodes("devices/disk//source"), is_own);
 }
 
 pugi::xml_node own_metadata(pugi::xml_node domain) {

@@ -45,10 +45,9 @@ struct Image {
   }
 };
 
-// It opens the path, since an NFS client may answer a stat() from its cache for a minute. Storage
-// that fails gives QEMU no other file either.
+// Storage that fails gives QEMU no other file either.
 bool has_lost_its_path(const Image& image) {
-  const File file(::open(image.path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  refresh_names(image.path);
   struct stat status{};
   if (::stat(image.path.c_str(), &status) != 0) return errno == ENOENT;
   return FileId(status.st_dev, status.st_ino) != image.id;
@@ -58,6 +57,14 @@ bool has_link(const Image& image) {
   struct stat status{};
   return ::lstat(image.link.c_str(), &status) == 0 &&
          FileId(status.st_dev, status.st_ino) == image.id;
+}
+
+// It keeps a link that has become the image's last name since anybody looked.
+void remove_link(const Image& image) {
+  struct statx status{};
+  ::statx(AT_FDCWD, image.link.c_str(), AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW, STATX_NLINK,
+          &status);
+  if (status.stx_nlink > 1) ::unlink(image.link.c_str());
 }
 
 // As after put_in_place() across file systems, or if an administrator has pointed the disk at it.
@@ -143,7 +150,7 @@ void remove_spare_links(Image image) {
     image.link = each;
     if (image.link.starts_with(untagged.native()) && !has_lost_its_path(image) && has_link(image) &&
         !has_aside(image) && !is_reached_through_link(image))
-      ::unlink(image.link.c_str());
+      remove_link(image);
   }
 }
 
@@ -231,7 +238,7 @@ struct ImageLinks::State {
     const bool is_aside = has_aside(image), is_linked = has_link(image);
     if (is_in_place && !is_aside) {
       const bool is_spare = is_guest_here || image.owns_link;
-      if (is_spare && is_linked && !is_reached_through_link(image)) ::unlink(image.link.c_str());
+      if (is_spare && is_linked && !is_reached_through_link(image)) remove_link(image);
       return true;
     }
     Path other = is_aside ? image.aside() : Path(image.path);
@@ -272,8 +279,10 @@ ImageLinks::ImageLinks(const Path& notes, const proto::LibvirtDomain& domain, gu
                                      std::move(qemu))) {}
 
 // A block device is left out, since QEMU has its own node for it.
-void ImageLinks::list(const std::vector<OpenDisk>& disks, uint64_t tag, bool makes_links) const {
-  const auto is_listed = run([disks, tag, makes_links](State& state) {
+std::vector<uint64_t> ImageLinks::list(const std::vector<OpenDisk>& disks, uint64_t tag,
+                                       bool makes_links) const {
+  const auto linked = std::make_shared<std::vector<uint64_t>>();
+  const auto is_listed = run([disks, tag, makes_links, linked](State& state) {
     std::vector<Image> images;
     auto indexes = indexes_in(state.name, state.qemu);
     for (const OpenDisk& disk : disks) {
@@ -297,11 +306,34 @@ void ImageLinks::list(const std::vector<OpenDisk>& disks, uint64_t tag, bool mak
       // Not from its descriptor, which is of a mount in QEMU's own namespace.
       const bool is_made = ::linkat(AT_FDCWD, image.path.c_str(), AT_FDCWD, image.link.c_str(),
                                     AT_SYMLINK_FOLLOW) == 0;
-      if (is_made && !has_link(image)) ::unlink(image.link.c_str());
+      if (has_link(image)) {
+        linked->push_back(image.id.second);
+      } else if (is_made) {
+        ::unlink(image.link.c_str());
+      }
     }
     return true;
   });
   if (!is_listed) throw Error(Error::kFailed, "the storage of its disks does not answer");
+  return *linked;
+}
+
+// A local file's identity is exact without that.
+void ImageLinks::check_seen(const std::set<uint64_t>& linked) const {
+  if (linked.empty()) return;
+  const auto has_answered = run([linked](State& state) {
+    for (const Image& image : state.read()) {
+      if (!linked.contains(image.id.second) || is_on_local_storage(image.path)) continue;
+      const auto owner = image.act_as_owner();
+      if (has_link(image)) continue;
+      throw Error(Error::kNoRoom,
+                  "the destination would give it another disk: its {:.200} lacks the link that the "
+                  "source has just made, so it may be on a mirror of the source's storage",
+                  image.path);
+    }
+    return true;
+  });
+  if (!has_answered) throw Error(Error::kFailed, "the storage of its disks does not answer");
 }
 
 // Storage that does not answer keeps QEMU from opening anything too.

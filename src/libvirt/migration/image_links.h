@@ -8,7 +8,7 @@
 //
 // The images are listed in the instance's notes, so that a later daemon knows them. An image
 // counts only until a snapshot or a block job gives its disk another. Any thread may call. No call
-// waits long for storage that hangs, and only the first two throw.
+// waits long for storage that hangs, and only the first three throw.
 #pragma once
 
 #include <mutex>
@@ -24,9 +24,14 @@ class ImageLinks {
 
   // One of these comes first. The source makes the links, and the destination only uses them. Their
   // names have `tag`, which is another for each move, so a host that tidies up late removes no link
-  // of a later move.
-  void keep(const std::vector<OpenDisk>& disks, uint64_t tag) const { list(disks, tag, true); }
+  // of a later move. keep() returns the inodes of the images that have got one.
+  std::vector<uint64_t> keep(const std::vector<OpenDisk>& disks, uint64_t tag) const {
+    return list(disks, tag, true);
+  }
   void note(const std::vector<OpenDisk>& disks, uint64_t tag) const { list(disks, tag, false); }
+  // For the destination. A new link that it sees proves that it has the source's own image. Throws
+  // Error::kNoRoom if it misses one.
+  void check_seen(const std::set<uint64_t>& linked) const;
 
   // Call it before QEMU may open them. If it returns false, a path leads to another file, and the
   // guest must not run. That happens on storage that has no hard links.
@@ -41,7 +46,8 @@ class ImageLinks {
  private:
   struct State;
 
-  void list(const std::vector<OpenDisk>& disks, uint64_t tag, bool makes_links) const;
+  std::vector<uint64_t> list(const std::vector<OpenDisk>& disks, uint64_t tag,
+                             bool makes_links) const;
   std::optional<bool> run(std::function<bool(State&)> work) const;
 
   const std::shared_ptr<State> state_;

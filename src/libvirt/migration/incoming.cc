@@ -14,6 +14,7 @@
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/migration/dead_entry.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/spare_mark.h"
 #include "libvirt/migration/variables.h"
@@ -146,6 +147,7 @@ Incoming::Incoming(const guest::Settings& settings, const proto::LibvirtDomain& 
 void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
                        const ImageLinks& images) {
   memory_ = &memory;
+  images_ = &images;
   qemu_ = qemu;
   slices_.emplace(qemu.pid());
   job_->prepare_anchor(qemu);
@@ -196,6 +198,8 @@ void Incoming::load_device_state(std::string_view state) {
   std::string stream = memory_->whole_stream(parsed);
   const SmallBlocks sent =
       StreamFilter::small_blocks_in(stream, memory_->large_blocks().pages() * kPageSize);
+  if (const auto flash = sent.find(variables::kRamBlock); flash != sent.end())
+    variables::receive_if_lacking(notes_, offer_, flash->second);
   const std::string blank_tpm = tpm_.empty() ? "" : version_of_tpm(tpm_);
   try {
     job->load(std::move(stream), *qemu_);
@@ -205,6 +209,7 @@ void Incoming::load_device_state(std::string_view state) {
   }
   throw_if_refused(uuid_);
   are_same_disks.get();
+  images_->check_seen({parsed.linked_images().begin(), parsed.linked_images().end()});
   if (const auto wrong = differing_blocks(sent, records_->read_small_blocks()); !wrong.empty())
     throw Error(Error::kCorrupt, "its RAM block \"{}\" differs from the source's", wrong.front());
   if (tpm_.empty()) return;
@@ -247,6 +252,7 @@ bool Incoming::end_unprepared(const std::string& uri, const std::string& uuid, c
     take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
     const DomainHandle domain = find_domain(to, uuid);
     if (!domain) return false;
+    if (clear_if_dead_entry(domain.get())) return true;
     const auto [state, reason] = state_of(domain.get());
     const bool is_arriving =
         reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
@@ -285,9 +291,12 @@ void Incoming::end_unfinished(const proto::LibvirtDomain& domain, const Path& no
 void Incoming::remove_files(const std::string& uri, const std::string& uuid, const Path& notes) {
   if (!std::filesystem::exists(notes / kNewNvram) || !ArrivalNote(notes).never_ran()) return;
   try {
-    const bool is_here = Connection::shared(uri).call(
-        "looking for a domain", uuid, [uuid](virConnectPtr to) { return !!find_domain(to, uuid); });
-    if (!is_here) ::unlink(read_file(notes / kNewNvram).c_str());
+    const Path nvram = read_file(notes / kNewNvram);
+    const auto is_in_use = [uuid, nvram](virConnectPtr to) {
+      return find_domain(to, uuid) || is_file_of_another(to, uuid, nvram);
+    };
+    if (!Connection::shared(uri).call("looking for a domain", uuid, is_in_use))
+      ::unlink(nvram.c_str());
   } catch (const Error& error) {
     spdlog::warn("{}; its file of firmware variables stays: uuid={}", error.what(), uuid);
   }

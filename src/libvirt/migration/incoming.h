@@ -63,6 +63,7 @@ class Incoming final : public guest::Arrival {
   std::optional<ShortSlices> slices_;
   std::optional<guest::Process> qemu_;
   const DomainMemory* memory_ = nullptr;         // with the last
+  const ImageLinks* images_ = nullptr;           // likewise
   std::unique_ptr<QemuRecords> records_;         // likewise
   std::optional<std::string> performed_cookie_;  // once loading has begun
 };

@@ -6,6 +6,7 @@
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/obstacles.h"
 #include "libvirt/connection/status.h"
+#include "libvirt/inventory/description.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/offered_xml.h"
@@ -24,6 +25,12 @@ constexpr char kHasBegun[] = "has-begun-to-leave";
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
+
+// One may have been plugged in since the domain was listed. The answer holds while a job does.
+void check_no_obstacle(const std::string& name) {
+  const auto live = read_definition(read_status(name).first_child().child("domain")).libvirt();
+  if (!live.obstacle().empty()) throw Error(Error::kConflict, "{}", live.obstacle());
+}
 
 void end_attempt(Attempt& attempt, const Hold& hold, const ImageLinks& images) {
   const bool stays_paused = attempt.cancel();
@@ -66,6 +73,7 @@ std::string Outgoing::begin() {
   records_ = std::make_unique<QemuRecords>(memory_);
   offered_devices_ = records_->devices();
   with_annex_.fill_annex(records_->read_small_blocks());
+  check_no_obstacle(name_);
   replace_unsynced_file(notes_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
   if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;
@@ -149,8 +157,9 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
                                    ? "the domain was changed during its move"
                                    : why_move_must_wait(name_);
     if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
-    disks_.check_sizes();
-    images_.keep(disks_.check_unchanged(), link_tag_);
+    check_no_obstacle(name_);
+    disks_.check_as_opened();
+    linked_images_ = images_.keep(disks_.check_unchanged(), link_tag_);
   } catch (const Error&) {
     jobs_.drop(std::move(begun));
     throw;
@@ -266,6 +275,7 @@ std::string Outgoing::save_device_state() {
   has_full_channel_ = would_empty_a_channel(offered_xml_, state.stream());
   pages_in_state_ = with_annex_.refer_to_annex(state, page_offsets);
   state.set_cookie(std::move(saved.cookie));
+  state.mutable_linked_images()->Add(linked_images_.begin(), linked_images_.end());
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
   if (auto copy = variables::copy_of(offered_xml_); copy.content() != offered_variables_)

@@ -91,6 +91,7 @@ class Outgoing final : public guest::Departure {
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   uint64_t link_tag_ = 0;
+  std::vector<uint64_t> linked_images_;
   ManagersXml managers_xml_;
   std::string offered_xml_;
   std::string offered_variables_;

@@ -310,9 +310,13 @@ void DestinationJob::get_ready_to_finish(const guest::Process& qemu) {
 void DestinationJob::cancel() {
   connection_.call("ending its new instance", uuid_,
                    [prepared = prepared_, name = name_](virConnectPtr) {
-                     call_finish(prepared.connection.get(), name, "", /*cancelled=*/true);
+                     cancel_arrival(prepared.connection.get(), name);
                      virStreamAbort(prepared.stream.get());
                    });
+}
+
+void cancel_arrival(virConnectPtr connection, const std::string& name) {
+  const DomainHandle none(call_finish(connection, name, "", /*cancelled=*/true));
 }
 
 std::string as_offered(const DomainHandle& domain, const std::string& xml) {

@@ -111,6 +111,10 @@ class DestinationJob {
   std::optional<JobAnchor> anchor_;
 };
 
+// Has libvirt destroy a domain that waits for Finish, whichever connection has prepared it. It does
+// not tell whether that has worked. It is for the work of a Connection's call.
+void cancel_arrival(virConnectPtr connection, const std::string& name);
+
 // What Begin would return for that XML of the destination. It throws if the guest would have other
 // hardware there, and leaves no job. It is for the work of a Connection's call.
 std::string as_offered(const DomainHandle& domain, const std::string& xml);

@@ -69,6 +69,15 @@ void receive(const Path& directory, std::string_view content) {
   replace_unsynced_file(directory / kContent, content);
 }
 
+void receive_if_lacking(const Path& directory, const proto::DomainOffer& offer,
+                        std::string_view flash) {
+  if (!fs::exists(directory / kPath) || !has_raw_variables(parse_xml(offer.xml()).child("domain")))
+    return;
+  const Path path = read_file(directory / kPath);
+  if (offer.variables().bytes() == 0 && !is_on_local_storage(path)) return;
+  if (read_guarded(path, kMaxBytes) != flash) receive(directory, flash);
+}
+
 void install(const Path& directory) {
   if (!fs::exists(directory / kContent)) return;
   const Path path = read_file(directory / kPath);

@@ -25,4 +25,11 @@ void install(const Path& directory);
 proto::VariablesFile copy_of(std::string_view xml);
 bool write_copy(const Path& directory, const proto::VariablesFile& copy);
 
+// What the guest has in its flash is in this RAM block. The call follows write_copy(), and does
+// receive() unless a raw file has that content already. It leaves a file alone that both hosts
+// share.
+inline constexpr char kRamBlock[] = "system.flash1";
+void receive_if_lacking(const Path& directory, const proto::DomainOffer& offer,
+                        std::string_view flash);
+
 }  // namespace gangway::libvirt::variables

@@ -1,5 +1,7 @@
 #include "libvirt/storage/identity.h"
 
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
@@ -10,6 +12,7 @@
 #include "base/error.h"
 #include "guest/process/procfs.h"
 #include "libvirt/connection/xml.h"
+#include "libvirt/storage/servers.h"
 #include "page/digest.h"
 
 namespace gangway::libvirt {
@@ -22,31 +25,94 @@ constexpr std::string_view kLocal = "local-";
 std::string word_for(std::string_view text) { return fmt::format("{:x}", page::hash_text(text)); }
 std::string numbers_of(dev_t device) { return fmt::format("{}:{}", major(device), minor(device)); }
 
-// What all hosts call the file system of this directory, if several can mount it.
-std::optional<std::string> shared_file_system(const Path& directory, dev_t device) {
+struct Mount {
+  Path point;
+  std::string type;
+  std::string source;
+};
+
+// Linux writes a space in its table of mounts as \040.
+std::string unescaped(const std::string& word) {
+  std::string text;
+  return absl::CUnescape(word, &text) ? text : word;
+}
+
+bool is_within(const Path& path, const Path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+// Several folders of one server's file system are mounted with one device number.
+std::vector<Mount> mounts_of(dev_t device) {
+  std::vector<Mount> mounts;
+  std::istringstream lines(read_file("/proc/self/mountinfo"));  // or all would seem local
+  for (std::string line; std::getline(lines, line);) {
+    std::string skipped, numbers, point, type, source;
+    std::istringstream(line) >> skipped >> skipped >> numbers >> skipped >> point;
+    if (numbers != numbers_of(device)) continue;
+    std::istringstream(line.substr(line.find(" - ") + 3)) >> type >> source;
+    mounts.push_back({unescaped(point), type, unescaped(source)});
+  }
+  return mounts;
+}
+
+// The folder that has the file, or the folder itself. The kernel knows it also for another
+// process's descriptor, and where root may not look.
+Path real_folder(const Path& path, const struct stat& status) {
+  const File file = File::open(path, O_PATH);
+  const Path real =
+      std::filesystem::read_symlink(fmt::format("/proc/thread-self/fd/{}", file.descriptor()));
+  return S_ISDIR(status.st_mode) ? real : real.parent_path();
+}
+
+// What all hosts call the place of this file, if several can mount it.
+std::optional<std::string> shared_file_system(const Path& path, const struct stat& status) {
   static const std::set<std::string> kServed{
       "nfs",    "nfs4", "cifs",   "smb3",           "ceph",           "9p",
       "lustre", "gpfs", "beegfs", "fuse.glusterfs", "fuse.ceph-fuse", "virtiofs"};
   static const std::set<std::string> kOnSharedDisk{"gfs2", "ocfs2"};
-  std::istringstream mounts(read_file("/proc/self/mountinfo"));  // or all would seem local
-  for (std::string line; std::getline(mounts, line);) {
-    std::string skipped, numbers, type, source;
-    std::istringstream(line) >> skipped >> skipped >> numbers;
-    if (numbers != numbers_of(device)) continue;
-    std::istringstream(line.substr(line.find(" - ") + 3)) >> type >> source;
-    if (kServed.contains(type)) return source;
-    struct statvfs status{};
-    if (kOnSharedDisk.contains(type) && ::statvfs(directory.c_str(), &status) == 0) {
-      return std::to_string(status.f_fsid);
-    }
+  const std::vector<Mount> mounts = mounts_of(status.st_dev);
+  if (mounts.empty()) return std::nullopt;
+  struct statvfs whole{};
+  if (kOnSharedDisk.contains(mounts[0].type) && ::statvfs(path.c_str(), &whole) == 0)
+    return std::to_string(whole.f_fsid);
+  if (!kServed.contains(mounts[0].type)) return std::nullopt;
+  const Path folder = real_folder(path, status);
+  const Mount* own = nullptr;
+  for (const Mount& each : mounts) {
+    if (is_within(folder, each.point) && (own == nullptr || is_within(each.point, own->point)))
+      own = &each;
   }
-  return std::nullopt;
+  if (own == nullptr) return mounts[0].source;
+  if (!own->type.starts_with("nfs")) return own->source;
+  // NFS names the server's folder, also for a bind mount. So hosts may mount it at any level.
+  return (own->source / folder.lexically_relative(own->point) / "").lexically_normal();
 }
 
-// The identifier that a disk, or the device mapper's volume, carries with it.
-std::optional<std::string> shared_device(dev_t device) {
-  const Path sysfs = Path("/sys/dev/block") / numbers_of(device);
-  for (const char* file : {"dm/uuid", "wwid", "device/wwid", "../wwid", "../device/wwid"}) {
+// Of the device mapper's identifiers, only these are made from what is stored on the disk. Others,
+// such as that of a plain dm-crypt device, only repeat the name that a host has chosen.
+bool is_stored_on_disk(const std::string& uuid) {
+  return uuid.starts_with("LVM-") || uuid.starts_with("mpath-") || uuid.starts_with("CRYPT-LUKS");
+}
+
+std::optional<std::string> identifier_of_mapping(const Path& sysfs, const std::string& uuid) {
+  if (is_stored_on_disk(uuid)) return uuid;
+  std::set<std::string> below;
+  std::error_code none;
+  for (const auto& device : std::filesystem::directory_iterator(sysfs / "slaves", none)) {
+    const auto identifier = identifier_of_device(device);
+    if (!identifier) return std::nullopt;
+    below.insert(*identifier);
+  }
+  if (below.empty()) return std::nullopt;
+  return fmt::format("{} on {}", uuid, fmt::join(below, " "));
+}
+
+}  // namespace
+
+std::optional<std::string> identifier_of_device(const Path& sysfs) {
+  if (const std::string uuid = first_line(sysfs / "dm/uuid"); !uuid.empty())
+    return identifier_of_mapping(sysfs, uuid);
+  for (const char* file : {"wwid", "device/wwid", "../wwid", "../device/wwid"}) {
     const std::string id = first_line(sysfs / file);
     if (!id.empty()) return id + first_line(sysfs / "partition");
   }
@@ -55,15 +121,28 @@ std::optional<std::string> shared_device(dev_t device) {
   return first_line(sysfs / "device/cluster_fsid") + ceph_image;
 }
 
-}  // namespace
+// The client drops the names that it has cached of a folder when it sees the folder's new ctime.
+void refresh_names(const Path& path) {
+  const auto refresh_folders = [](const Path& file) {
+    Path folder;
+    for (const Path& part : file.parent_path()) {
+      struct statx unused{};
+      ::statx(AT_FDCWD, (folder /= part).c_str(), AT_STATX_FORCE_SYNC, STATX_CTIME, &unused);
+    }
+  };
+  refresh_folders(path);
+  std::error_code gone;
+  if (const Path real = std::filesystem::canonical(path, gone); real != path) refresh_folders(real);
+}
 
 std::optional<std::string> storage_identity(const Path& path) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
   const bool is_device = S_ISBLK(status.st_mode);
   const uint64_t inode = is_device ? 0 : status.st_ino;
-  const auto shared =
-      is_device ? shared_device(status.st_rdev) : shared_file_system(path, status.st_dev);
+  const auto shared = is_device
+                          ? identifier_of_device("/sys/dev/block/" + numbers_of(status.st_rdev))
+                          : shared_file_system(path, status);
   if (shared) return word_for(fmt::format("{} {}", *shared, inode));
   // Containers of one machine share its disks.
   return std::string(kLocal) +
@@ -127,7 +206,7 @@ std::string volume_identity(virConnectPtr connection, pugi::xml_node source) {
   for (const auto& part : xml.select_nodes("pool/source/*[self::host or self::name or self::dir]"))
     parts.insert(print_xml(part.node()));
   // A server on the host itself is another on each host.
-  if (xml.select_node(fmt::format("pool/source/host[{}]", kIsOwnHost).c_str()))
+  if (is_served_by_own_host(xml.child("pool").child("source")))
     parts.insert(first_line("/proc/sys/kernel/random/boot_id"));
   return word_for(fmt::format("{}\n", fmt::join(parts, "\n")));
 }

@@ -1,4 +1,4 @@
-// Tells whether two hosts that have the same path have the same storage there. Both calls block.
+// Tells whether two hosts that have the same path have the same storage there. The calls block.
 #pragma once
 
 #include <optional>
@@ -9,14 +9,12 @@
 
 namespace gangway::libvirt {
 
-// An XPath condition on the <host> of a disk or a pool: that server is another on each host.
-inline constexpr char kIsOwnHost[] =
-    "@socket or starts-with(@name, '127.') or @name='::1' or @name='0.0.0.0' or @name='::' or "
-    "starts-with(@name, 'localhost') or @name='ip6-localhost'";
-
-// Returns a word that two hosts have in common only if they reach the same directory, file or block
-// device by these paths. Nothing if there is no such path.
+// Returns a word that two hosts have in common if they reach the same directory, file or block
+// device by these paths. Nothing if there is no such path. A mirror that is mounted under the same
+// name may have that word too: see ImageLinks::check_seen().
 std::optional<std::string> storage_identity(const Path& path);
+// What all hosts call the block device that has this folder in /sys, if it carries an identifier.
+std::optional<std::string> identifier_of_device(const Path& sysfs);
 // Whether no other machine can have that identity.
 bool is_local_storage(std::string_view identity);
 bool is_on_local_storage(const Path& path);  // false if there is no such path
@@ -24,6 +22,10 @@ bool is_on_local_storage(const Path& path);  // false if there is no such path
 // A file or a block device of this host, by whatever path it is reached. Nothing if there is none.
 using FileId = std::pair<dev_t, ino_t>;
 std::optional<FileId> file_id(const Path& path);
+
+// Makes the next look at the path show what other machines have done to it. An NFS client would
+// otherwise answer from its cache for up to a minute, even if the path is opened.
+void refresh_names(const Path& path);
 
 // A need names a volume as POOL/VOLUME, and a disk by its <source>.
 std::string name_of_volume(pugi::xml_node source);

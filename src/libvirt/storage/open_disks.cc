@@ -47,6 +47,7 @@ class Descriptors {
 
   // QEMU has its own nodes for devices. Where root may not look, the kernel's name must do.
   Path find(const Path& path) const {
+    refresh_names(path);
     struct statx wanted{};
     const bool is_seen = ::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO, &wanted) == 0;
     const bool is_hidden = !is_seen && errno == EACCES;
@@ -77,10 +78,13 @@ class Descriptors {
   std::vector<std::pair<Path, struct statx>> all_;
 };
 
-uint64_t size_of(const Path& descriptor) {
-  std::error_code not_a_file;
-  const uint64_t bytes = std::filesystem::file_size(descriptor, not_a_file);
-  return not_a_file ? 0 : bytes;
+void add_version(OpenDisk& disk) {
+  struct statx status{};
+  ::statx(AT_FDCWD, disk.descriptor.c_str(), AT_STATX_FORCE_SYNC,
+          STATX_TYPE | STATX_SIZE | STATX_MTIME, &status);
+  if (!S_ISREG(status.stx_mode)) return;
+  disk.facts.set_bytes(status.stx_size);
+  disk.modified = status.stx_mtime.tv_sec * uint64_t{1'000'000'000} + status.stx_mtime.tv_nsec;
 }
 
 }  // namespace
@@ -149,7 +153,7 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
     disk.facts.set_identity(*identity);
     disk.facts.set_written(written);
     if (written) disk.target = name.substr(name.rfind(' ') + 1);
-    if (!written) disk.facts.set_bytes(size_of(disk.descriptor));
+    if (!written) add_version(disk);
     return disks.emplace_back(std::move(disk));
   };
   visit_layers(domain, [&](pugi::xml_node layer, const std::string& name) {
@@ -165,6 +169,7 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
       return;
     }
     const Path image = add(name, path, written).descriptor;
+    if (layer.child("shareable")) disks.back().modified = 0;  // other guests may write to it
     if (format_of(layer) != "qcow2") return;
     Path data = path_of_layer(connection, source.child("dataStore"));
     if (data.empty()) data = data_file_of(image);

@@ -19,8 +19,9 @@ inline constexpr char kIsOptional[] =
 
 struct OpenDisk {
   proto::OpenDisk facts;
-  Path path;        // on this host; empty for a volume on the network
-  Path descriptor;  // QEMU's, under /proc
+  Path path;              // on this host; empty for a volume on the network
+  Path descriptor;        // QEMU's, under /proc
+  uint64_t modified = 0;  // its mtime in nanoseconds, if it is a file that is only read
   bool is_data_file = false;
   std::string target;  // of its disk, if the guest writes to this file
 };

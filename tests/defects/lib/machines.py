@@ -319,6 +319,8 @@ class Fleet:
             """printf '[nfsd]\\ngrace-time=10\\n' >/etc/nfs.conf.d/short.conf
             echo '/srv/vms 10.9.0.0/24(rw,no_root_squash,no_subtree_check)' >/etc/exports; systemctl enable -q --now nfs-server""",
         )
+        fstab = f"echo '{SERVER}:/srv/vms /srv/vms nfs nofail 0 0' >>/etc/fstab"
+        each(lambda name: self.sh(name, f"{fstab}; mount /srv/vms"), (A, B))
         self.set_up()
 
     def set_up(self):

@@ -66,14 +66,33 @@ void map_file_over(const Block& block, int sharing, std::string_view content) {
 }
 
 // A written page of a private mapping may be in swap, while its file has a hole there.
-TEST(ProcessMemory, HasNoHolesInAFile) {
-  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
-    const Block block = map_ram(8);
-    EXPECT_TRUE(ProcessMemory(self(), {block}).is_hole({0, 8}));
-    map_file_over(block, sharing, "");
-    EXPECT_THAT(ProcessMemory(self(), {block}).residence(numbers_in({0, 8})),
-                testing::Each(Residence::kElsewhere));
-  }
+TEST(ProcessMemory, HasNoHolesInAPrivateMappingOfAFile) {
+  const Block block = map_ram(8);
+  EXPECT_TRUE(ProcessMemory(self(), {block}).is_hole({0, 8}));
+  map_file_over(block, MAP_PRIVATE, "");
+  EXPECT_THAT(ProcessMemory(self(), {block}).residence(numbers_in({0, 8})),
+              testing::Each(Residence::kElsewhere));
+}
+
+TEST(ProcessMemory, HasOnlyTheHolesOfASharedFile) {
+  using enum Residence;
+  const Block block = map_ram(6);
+  map_file_over(block, MAP_SHARED, page_numbered(1));
+  pointer_to(block)[3 * kPageSize] = 1;
+  ::madvise(pointer_to(block), block.bytes, MADV_DONTNEED);  // as if another process had written
+  EXPECT_THAT(ProcessMemory(self(), {block}).residence(numbers_in({0, 6})),
+              testing::ElementsAre(kElsewhere, kHole, kHole, kElsewhere, kHole, kHole));
+}
+
+TEST(ProcessMemory, IsSweptWithoutFillingSharedMemory) {
+  const Block block = map_ram(8);
+  map_file_over(block, MAP_SHARED, "");
+  const ProcessMemory memory(self(), {block});
+  EXPECT_THAT(result_of(sweep(memory, page::DigestTable(memory.pages()), Priority::kNormal)),
+              testing::IsEmpty());
+  std::array<unsigned char, 8> is_allocated{};
+  ASSERT_EQ(::mincore(pointer_to(block), block.bytes, is_allocated.data()), 0);
+  EXPECT_THAT(is_allocated, testing::Each(0));
 }
 
 TEST(ProcessMemory, IsSweptRightlyAfterABlockHasBeenExchanged) {

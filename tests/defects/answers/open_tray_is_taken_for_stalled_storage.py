@@ -4,8 +4,6 @@ storage.
 
 With `control`, the tray stays closed. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6 E10
 
 import contextlib
 

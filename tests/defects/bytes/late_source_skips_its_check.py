@@ -2,7 +2,7 @@
 its check. Its paused copy lives on, so the next daemon must check that before it ends it.
 """
 
-from faults_lab import Bug, SOURCE, ask, drain_held, run
+from faults_lab import Bug, SOURCE, ask, drain_held, run, watch
 from domains import Fleet
 from harness import wait_for
 from virt import move_files
@@ -10,6 +10,7 @@ from virt import move_files
 
 def case(lab):
     fleet = Fleet(lab)
+    watch(lab, "web")
     fleet.start(SOURCE, "web")
     fleet.wait_until_listed({"web": SOURCE})
     with drain_held(lab, "web", "committed"):

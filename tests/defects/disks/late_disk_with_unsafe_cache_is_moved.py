@@ -3,8 +3,6 @@ a domain, since another host would not see its latest writes. So it must stay wh
 
 With `control`, the disk is attached just before the drain."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 
 import libvirt
 from rounds_lab import CONTROL as IS_CONTROL

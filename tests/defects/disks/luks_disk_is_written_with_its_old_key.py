@@ -5,8 +5,6 @@ After the drain it must read what it wrote, and the image must hold every confir
 
 With `control`, the disk is rebuilt just before the drain."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A1 B3
 
 import struct
 

@@ -4,8 +4,6 @@ new content. After the drain it must still do so: the move must be refused, sinc
 
 With `control`, that is done just before the drain. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 
 import time
 

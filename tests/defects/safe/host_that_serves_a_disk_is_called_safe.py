@@ -5,13 +5,10 @@ host safe to switch off. Once it is off, the guest has no disk.
 With `address` the XML has the host's address. In the control it has "localhost", and the domain stays.
 """
 
-# Breaks: E1
 
 import atexit
 import subprocess
 import sys
-
-# Open: expected to fail until this defect is fixed.
 
 
 import libvirt_qemu

@@ -5,8 +5,6 @@ Long afterwards that host is a source, and its daemon dies at a handover. The ow
 paused there, and gives `virsh destroy` and `virsh start`. The control does not kill the first daemon.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 
 import shutil
 

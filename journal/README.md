@@ -109,6 +109,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [qemu.md](qemu.md) | Gangway's own launcher for QEMU, and tuning QEMU's migration for the comparison |
 | [move-file](move-file.md) | One move file, and one function that decides |
 | [early-definition](early-definition.md) | Defining a domain while it arrives |
+| [watch](watch.md) | How QEMU waits in the last rounds, who has stopped a guest, and how a job ends |
 | [stalled-storage](stalled-storage.md) | No stop while a disk's storage has stalled |
 | [libvirts-own-faults](libvirts-own-faults.md) | Five faults that `virsh migrate` has too |
 | [parked-autostart.md](parked-autostart.md) | Autostart in a move |

@@ -20,7 +20,7 @@ aborted, with the disk's name. With three ways of stalling a disk (`tests/e2e/te
 **A wrong guess:** that an abort is harmless. It is under QEMU 10.0. But QEMU 7.2 answered nobody from the cancel of its migration until the disk's server was back, two minutes later.
 Its code for block migration drains all disks as it cleans up, also when that was not used. So after a failed check the move is aborted at once, and libvirt's job is ended only when the disks answer.
 
-**What is left.** Under QEMU 7.2, a move that ends for another reason in its last rounds, before the check has found the stall, holds the guest up in that way. Storage can still stall between the check and the stop, which for the pause is as long as QEMU needs to catch up. A queue in which some requests hang while others
+**What is left.** Any other abort before the pause [checks first too](bugs/abort-freezes-a-guest-with-stalled-storage.md). Storage can still stall between the check and the stop, which for the pause is as long as QEMU needs to catch up. A queue in which some requests hang while others
 complete passes the check, and so does a file system that reads but cannot write. `virsh migrate` has no check at all. The tests use NBD and FUSE, and not Ceph itself.
 
 ## A destination that cannot reach the storage

@@ -86,11 +86,17 @@ def after_quiet_stop(lab, name, max_pause="60s"):
         lab.command("undo", "pause")
 
 
+def streamed(domain):
+    """How much of its stream QEMU has written. libvirt may fail to describe a job as that ends."""
+    with contextlib.suppress(libvirt.libvirtError):
+        return domain.jobStats().get("memory_processed")
+
+
 @contextlib.contextmanager
 def in_last_rounds(lab, guest, max_pause="60s"):
     """The same, once the guest runs again and QEMU has begun its stream."""
     with after_quiet_stop(lab, guest.name, max_pause) as held:
-        wait_for(lambda: guest.domain.jobStats().get("memory_processed"), 120)
+        wait_for(lambda: streamed(guest.domain), 120)
         yield held
 
 

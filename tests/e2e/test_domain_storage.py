@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import threading
 
 import nbd
 import pytest
@@ -9,9 +10,9 @@ import slow_disk
 from domains import Fleet
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
-from last_rounds import SOURCE, after_quiet_stop, patient_fleet
+from last_rounds import SOURCE, after_quiet_stop, patient_fleet, streamed
 from test_domain_arrivals import start
-from virt import incoming_qemus_held, qemu_processes
+from virt import has_no_job, incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -37,7 +38,11 @@ def assert_runs_until_abort(fleet, target, is_stopping=lambda: False):
         return f"aborted: the storage of {target} has not answered" in fleet.log(SOURCE)
 
     wait_for(is_aborted)
-    # QEMU answers only if it does not wait with its main lock, which the guest's devices need too.
+    assert_qemu_answers(fleet)
+
+
+def assert_qemu_answers(fleet):
+    """It does only if it does not wait with its main lock, which the guest's devices need too."""
     command = ["virsh", "-c", fleet.uris[SOURCE], "domblkstat", "web"]
     subprocess.run(command, check=True, capture_output=True, timeout=60)
 
@@ -72,6 +77,25 @@ def test_no_pause_begins_while_a_disks_server_has_stalled(lab):
         assert_runs_until_abort(fleet, "hda")
         server.recover()
         assert_moves(fleet, drain)
+
+
+def test_an_abort_does_not_freeze_a_guest_whose_disks_server_has_stalled(lab):
+    fleet = patient_fleet(lab)
+    with guest_on_the_network(fleet) as server:
+        with after_quiet_stop(lab, "web") as (drain, _):
+            wait_until_it_runs_again(fleet)
+            wait_for(lambda: streamed(fleet.domain(SOURCE, "web")))
+            server.stalls = lambda host, _: host == SOURCE
+            wait_for(server.has_stalled.is_set)
+            # The command waits for the stopped host, and the source does not.
+            cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+            cancelling.start()
+            wait_for(lambda: "aborted: " in fleet.log(SOURCE))
+            assert_qemu_answers(fleet)
+        cancelling.join()
+        server.recover()
+        wait_for(lambda: has_no_job(fleet.domain(SOURCE, "web")))
+        assert fleet.copy(SOURCE, "web").state == "running"
 
 
 class StallingFile(slow_disk.SlowDisk):

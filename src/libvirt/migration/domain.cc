@@ -82,8 +82,18 @@ void Domain::resume() {
   }
   if (!hold_.was_running() && images_.put_back()) try_to_activate_disks();
   settle_images();
+  if (outgoing_.has_begun() && !hold_.is_quiet_stop()) try_to_announce();
   hold_.end();
   left_held_at_.reset();
+}
+
+// A destination's QEMU announces the guest's addresses as soon as it has loaded the state.
+void Domain::try_to_announce() {
+  try {
+    change("announcing a domain's addresses", announce);
+  } catch (const Error& error) {
+    spdlog::warn("{}: uuid={}", error.what(), uuid_);
+  }
 }
 
 // No other host can have been given the guest, so this need not wait for the store.

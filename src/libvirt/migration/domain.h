@@ -46,6 +46,7 @@ class Domain final : public guest::Vmm {
 
  private:
   void try_to_activate_disks();
+  void try_to_announce();
   void try_to_end_quiet_stop();
   // Does nothing if the process has gone, since the UUID may then name another.
   void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);

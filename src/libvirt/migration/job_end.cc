@@ -63,18 +63,21 @@ void end_job(const std::string& uri, const std::string& uuid, SourceJob& job, St
     if (!saver.is_performing_after(kPerformEndsWithin)) return false;
     const JobHistory history = look();
     return history.state->state == VIR_DOMAIN_RUNNING &&
-           history.has("MIGRATION", "pre-switchover") && !history.has("MIGRATION", "device") &&
+           history.has("MIGRATION", "pre-switchover") &&
            (history.has("SHUTDOWN") || history.has("SUSPEND"));
   };
   saver.interrupt();
   // QEMU may be stopping the guest, and waiting for a disk. An abort that comes just then can hang
   // it for good, and hides that the stop was its own. Left alone, it finds its stream broken.
   if (saver.is_performing_after(kMoment)) job.await_qemu();
-  if (saver.is_performing_after(kPerformEndsWithin)) if_it_can(job, &SourceJob::abort);
-  if (waits_for_a_stop()) {
-    soon([&] { return ask_run_state(job) != "finish-migrate"; });
-    if_it_can(job, &SourceJob::suspend);
-    if (waits_for_a_stop()) return let_it_restart(uri, uuid, job, saver);
+  if (saver.is_performing_after(kPerformEndsWithin)) {
+    const bool had_its_stop = look().has("MIGRATION", "device");  // an abort can cause that too
+    if_it_can(job, &SourceJob::abort);
+    if (!had_its_stop && waits_for_a_stop()) {
+      soon([&] { return ask_run_state(job) != "finish-migrate"; });
+      if_it_can(job, &SourceJob::suspend);
+      if (waits_for_a_stop()) return let_it_restart(uri, uuid, job, saver);
+    }
   }
   if (saver.has_performed()) if_it_can(job, &SourceJob::cancel);
 }

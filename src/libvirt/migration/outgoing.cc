@@ -26,11 +26,19 @@ constexpr char kHasBegun[] = "has-begun-to-leave";
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
+constexpr Duration kDisksAnswerWithin = 2s;  // or an abort leaves the job until they do
 
 // One may have been plugged in since the domain was listed. The answer holds while a job does.
 void check_no_obstacle(const std::string& name) {
   const auto live = read_definition(read_status(name).first_child().child("domain")).libvirt();
   if (!live.obstacle().empty()) throw Error(Error::kConflict, "{}", live.obstacle());
+}
+
+bool answer_soon(const StalledDisks& disks) {
+  const auto answered = std::make_shared<std::promise<void>>();
+  const std::future<void> answer = answered->get_future();
+  disks.run_after([answered] { answered->set_value(); });
+  return answer.wait_for(kDisksAnswerWithin) == std::future_status::ready;
 }
 
 void end_attempt(Attempt& attempt, const Hold& hold, const ImageLinks& images) {
@@ -134,9 +142,7 @@ void Outgoing::get_ready() {
     return;
   }
   try {
-    if (begun->saver().read_ahead(memory_.process(), has_small_state(offered_xml_),
-                                  /*is_suspended=*/!begun->was_running_at_begin()))
-      return;
+    if (begun->saver().read_ahead(memory_.process(), has_small_state(offered_xml_))) return;
   } catch (const Error& error) {
     throw explain(*begun, error);
   }
@@ -326,7 +332,7 @@ void Outgoing::cancel() {
   read_only_.remove();
   open_latch();
   if (!attempt_) return;
-  if (stalls_.were_found() && !hold_.exists()) {
+  if (!hold_.exists() && (stalls_.were_found() || !answer_soon(stalls_))) {
     // QEMU 7.2 waits for its disks with its main lock whenever a migration ends, as in a stop.
     stalls_.run_after(
         [last = attempt_, hold = hold_, images = images_] { end_attempt(*last, hold, images); });

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "libvirt/connection/status.h"
+#include "libvirt/qemu/monitor.h"
 
 namespace gangway::libvirt {
 
@@ -39,6 +40,12 @@ void suspend_after_job(const std::string& name, const DomainHandle& domain) {
   for (const Time deadline = now() + 5s; has_lasting_job(name) && now() < deadline;)
     std::this_thread::sleep_for(20ms);
   check(virDomainSuspend(domain.get()));
+}
+
+// These are QEMU's own delays, with twice its rounds, so that they outlast a destination's.
+void announce(const DomainHandle& domain) {
+  ask_qemu(domain.get(), "announce-self",
+           {{"initial", 50}, {"max", 550}, {"rounds", 10}, {"step", 100}});
 }
 
 // libvirt lets the guest run on when a source's daemon dies, and a user may then suspend it. A

@@ -12,6 +12,8 @@ namespace gangway::libvirt {
 std::string resume_or_tell_why_not(const DomainHandle& domain);
 void resume_if_paused(const DomainHandle& domain);
 void suspend_after_job(const std::string& name, const DomainHandle& domain);
+// Makes the switches learn that its MAC addresses are on this host.
+void announce(const DomainHandle& domain);
 // Whether its user has, after Gangway had paused it at that time.
 bool was_suspended_since(const DomainHandle& domain, std::filesystem::file_time_type held_at);
 

@@ -24,9 +24,10 @@ constexpr size_t kNarrowestSocketBytes = 6 * kKiB;
 // On the return path: the destination has loaded everything. Only then does Perform return.
 constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
 
+// A cookie lists what its host supports, and libvirt turns this on if both do.
 bool has_switchover_ack(const std::string& cookie) {
   return absl::StrContains(absl::StrReplaceAll(cookie, {{"\"", "'"}}),
-                           "<cap name='switchover-ack' auto='yes'");
+                           "<cap name='switchover-ack'");
 }
 
 // The thread may outlive its caller, if libvirtd hangs.
@@ -68,7 +69,7 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
                           has_switchover_ack(prepared_cookie)),
       filter_(memory_bytes) {}
 
-bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, bool is_suspended) {
+bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small) {
   try {
     socket_->accept();
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
@@ -77,14 +78,9 @@ bool StateSaver::read_ahead(const guest::Process& qemu, bool state_is_small, boo
     read_first_round();
     if (filter_.stage() != Stage::kRunning) return false;
     // A narrow socket takes three times as long. But QEMU cannot get far ahead in it.
-    narrow_ = [=, this] {
-      socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
-    };
-    if (!waits_for_our_stop_ || is_suspended) {
-      std::exchange(narrow_, nullptr)();
-      read_first_round();
-      if (filter_.stage() != Stage::kRunning) return false;
-    }
+    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+    read_first_round();
+    if (filter_.stage() != Stage::kRunning) return false;
   } catch (const Error& error) {
     throw explain(error);
   }
@@ -196,8 +192,6 @@ void StateSaver::wait_until_stopped() {
 void StateSaver::read_to_end() {
   try {
     if (waiting_.valid()) waiting_.get();
-    // QEMU waits for no leave to save a guest that has been suspended meanwhile.
-    if (narrow_ && !job_->is_running()) std::exchange(narrow_, nullptr)();
     parking_.unpark();
     filter_.forget_catching_up();
     publish_progress(/*has_ended=*/false);
@@ -206,8 +200,6 @@ void StateSaver::read_to_end() {
       const bool may_be_idling = parking_.may_be_idling();
       filter_.feed(bytes);
       if (may_be_idling) filter_.forget_catching_up();
-      if (narrow_ && filter_.has_caught_up() && filter_.stage() == Stage::kRunning)
-        std::exchange(narrow_, nullptr)();
       publish_progress(/*has_ended=*/false);
       if (filter_.stage() == Stage::kRunning && filter_.has_been_idle()) let_qemu_rest();
       if (filter_.stage() >= Stage::kStopped && !written_when_released) {

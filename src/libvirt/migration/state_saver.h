@@ -32,7 +32,7 @@ class StateSaver {
   // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
   // Returns false if QEMU has stopped the guest all the same.
   // It leaves the socket less room than the device state needs, so that QEMU must wait inside that.
-  bool read_ahead(const guest::Process& qemu, bool state_is_small, bool is_suspended);
+  bool read_ahead(const guest::Process& qemu, bool state_is_small);
   // In place of that, if the guest may stop at any moment from now on.
   void skip_reading_ahead(const guest::Process& qemu, bool state_is_small);
   // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
@@ -85,9 +85,8 @@ class StateSaver {
   const std::shared_ptr<StreamSocket> socket_;
   const std::shared_future<std::string> performed_;
   const bool waits_for_our_stop_;
-  StreamFilter filter_;  // only the thread that reads uses it, and the next three
+  StreamFilter filter_;  // only the thread that reads uses it, and the next two
   Parking parking_{*job_, *socket_, filter_, waits_for_our_stop_};
-  std::function<void()> narrow_;  // the socket, if that is yet to be done
   bool was_held_ = false;
   std::atomic<bool> could_not_wait_ = false;
 

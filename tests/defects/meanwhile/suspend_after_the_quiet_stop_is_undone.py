@@ -26,7 +26,7 @@ from small import (
     start_drain,
     with_breakpoints,
 )
-from virt import has_no_job, qemu_processes
+from virt import has_no_job
 
 
 def case(lab, fleet):
@@ -34,10 +34,8 @@ def case(lab, fleet):
     with_breakpoints(lab, "db")
     domain = fleet.start(A, "db")
     fleet.wait_until_listed({"db": A})
-    (qemu,) = qemu_processes(lab, "db")
     daemon = lab.hosts()[A]["pid"]
     assert str(lab.folder) in open(f"/proc/{daemon}/cmdline").read()
-    status = lab.layout.host(A).libvirt_run / "libvirt/qemu/db.xml"
     runs = lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
     if "plain" in sys.argv:
         drain = start_drain(lab, "r01")
@@ -52,13 +50,7 @@ def case(lab, fleet):
             arrive()
             lab.command("strike", "pause", arriving_qemu(lab, "db")[1])  # so no pause can begin
             processes.freeze([daemon])
-        wait_for(lambda: "<domstatus state='paused'" in status.read_text())
-        wait_for(lambda: domain.controlInfo()[0] == libvirt.VIR_DOMAIN_CONTROL_OK)
-        processes.freeze([qemu])  # Confirm, which ends the quiet stop, then waits for QEMU
-        os.kill(daemon, signal.SIGCONT)
-        wait_for(lambda: domain.controlInfo()[0] != libvirt.VIR_DOMAIN_CONTROL_OK)
-        processes.freeze([daemon])
-        os.kill(qemu, signal.SIGCONT)
+        wait_for(lambda: lab.log("db")[-1].get("quiet"))
         wait_for(lambda: runs() and has_no_job(domain))
         if "control" in sys.argv:
             os.kill(daemon, signal.SIGCONT)

@@ -3,8 +3,7 @@ It must be restarted, on either host.
 
 With `control`, it powers off earlier in the last rounds. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A2 B4
+# Slow: five drains, each of which races for the moment
 
 import rounds_lab
 from rounds_lab import CONTROL as IS_CONTROL

@@ -3,8 +3,7 @@ refused or moved. But it must still be there after the drain, and `virsh dompmwa
 
 With `control`, it goes to sleep earlier in the last rounds. With `libvirt9` the move hangs instead."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A2 B4
+# Slow: five drains, each of which races for the moment
 
 import sys
 

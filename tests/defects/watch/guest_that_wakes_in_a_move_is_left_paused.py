@@ -4,8 +4,7 @@ just after the move's last job has begun. Nobody suspends it, so it must run aft
 The moment lasts some milliseconds. So the source's daemon is stopped in it, until the guest is awake.
 With `control`, the guest is woken before that job. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: C2 H2
+# Slow: five drains, each of which races for the moment
 
 import os
 import signal

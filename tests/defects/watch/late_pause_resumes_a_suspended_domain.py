@@ -4,8 +4,7 @@ runs late and is cancelled. The domain runs again, and stays so. Nothing fails, 
 P32: a suspended domain stays suspended. `control` allows a long pause, so that none is cancelled.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H2
+# Slow: its suspend races with the pause
 
 from recorded_case import IS_CONTROL, main, need
 

@@ -5,8 +5,7 @@ The script destroys the domain once that has grown by 1 GiB.
 With `control`, the guest leaves its card alone.
 Other arguments: `libvirt11`; `virsh`, for libvirt's own migration at a lower rate."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I6
+# Slow: it watches a move for 30 s
 
 import contextlib
 import re

@@ -5,9 +5,6 @@ The manual warns only of a suspend "from the pause on". The lab's probe makes th
 slow disk would, until the command is waiting in libvirtd. `control` suspends once that stop is over.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H2
-
 from recorded_case import IS_CONTROL, main, need
 
 

@@ -3,9 +3,6 @@ the pause. No fault is struck. It must still be suspended after the drain.
 
 With `control`, its machine type is pc-i440fx-2.4."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H2
-
 from rounds_lab import CONTROL as IS_CONTROL
 
 from domains import xml

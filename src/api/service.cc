@@ -224,6 +224,9 @@ void Service::add_guest_routes() {
   // Says which host keeps a domain whose move cannot end by itself, and makes it startable there.
   routes_.add<SettleVm, SettledVm>("POST /v1/vms/{name}/settle",
                                    pass_to(domains_, &DomainApi::settle));
+  // Does that for each move that the store does not know, if only one host can be meant.
+  routes_.add<SettleAllVms, SettledVms>("POST /v1/vms/settle",
+                                        pass_to(domains_, &DomainApi::settle_all));
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
     require_administrator(request, "a guest's memory");

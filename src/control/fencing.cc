@@ -85,6 +85,7 @@ Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string a
     known.set_evidence(fmt::format("{} confirmed that {} is off", actor, host));
     known.set_by_administrator(true);
     known.set_stays_off(is_lasting);
+    known.set_unix_ms(unix_ms());
     known.clear_lapsed();
     ledger_.power.put(transaction, host, ledger_.power.revision(host), known);
     return Event{actor, "confirm-off", host, "",

@@ -133,13 +133,10 @@ class DomainHost {
   // ---- Definitions. Each change is synced. All but define() do nothing if there is no such
   // domain.
 
-  // Defines it shut off, without autostart, even if `saved` was transient. Throws Error::kConflict
-  // if libvirt has a domain of that UUID or name.
+  // Carries out an award. It gives the named disks to this host's definition, or else defines the
+  // domain with them from `saved`, even if that was transient. If a disk is not named, it throws
+  // Error::kConflict with the command that helps.
   virtual void define(const proto::DefineDomain& request) = 0;
-  // Gives the request's disks to the definition that this host has, or else only tries that with
-  // the saved one. Throws Error::kConflict if the storage shows that another of its disks may be
-  // out of date. So does define().
-  virtual void update_disks(const proto::DefineDomain&) {}
   // Keeps a copy of the definition, its checkpoints, its TPM's state and its managed save, and
   // removes it. Returns where the copy is, or an empty text if there was nothing to keep.
   virtual std::string undefine(const std::string& uuid) = 0;

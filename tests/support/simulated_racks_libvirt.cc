@@ -31,7 +31,7 @@ Task<> SimulatedRacks::listen_for_settle(std::string name) {
                                                  settings_.failure_timeout);
   host.listener->router().on<proto::DefineDomain>(
       net::Allow::kControl, [](auto& request, net::Call&) -> Task<proto::Done> {
-        if (!request.only_update_disks()) throw Error(Error::kFailed, "it defines nothing");
+        if (!request.only_check()) throw Error(Error::kFailed, "it defines nothing");
         co_return proto::Done();
       });
   host.listener->listen();
@@ -120,6 +120,11 @@ Task<> SimulatedRacks::settle(std::string host) {
     request.mutable_confirm()->set_move(move.id());
     const auto record = co_await change(host, move.guest(), request);
     if (!record || hold_settling || hosts_.at(host).away) continue;
+    if (record->awaits_keeper()) continue;
+    if (ledger::is_award_due(record->verdict())) {
+      request.mutable_confirm()->set_done_award(record->verdict().award().id());
+      co_await change(host, move.guest(), request);
+    }
     const ledger::Verdict verdict = ledger::verdict_of(record, host, MoveId{move.id()});
     auto& domains = libvirt(host).domains;
     const auto domain = std::ranges::find_if(domains, [&](const auto& entry) {

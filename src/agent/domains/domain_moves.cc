@@ -1,5 +1,6 @@
 #include "agent/domains/domain_moves.h"
 
+#include "agent/domains/award.h"
 #include "agent/nova/nova_host.h"
 #include "ledger/rules/domains.h"
 
@@ -148,8 +149,12 @@ Task<proto::MoveFile> DomainMoves::file_from(const proto::GuestRecord& record) {
 
 Task<> DomainMoves::fence_destination(proto::MoveFile file) {
   co_await fence(file);
-  co_await parts_.libvirt.run(
-      [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
+  const proto::LibvirtDomain& domain = file.guest().libvirt();
+  const uint64_t stamp = co_await parts_.libvirt.run([&](DomainHost& host) {
+    host.define_arrival(domain, file.saved());
+    return host.stamp_of(domain).definition;
+  });
+  co_await parts_.files.set_stamp(domain.uuid(), stamp);
 }
 
 Task<> DomainMoves::remove_placeholder(std::string uuid) {
@@ -189,7 +194,11 @@ Task<DomainHost::DefinitionLock> DomainMoves::lock_unchanged(const Leaving& leav
 
 Task<> DomainMoves::fence_and_define(proto::MoveFile file, proto::DomainFiles files) {
   co_await fence(file);
-  co_await parts_.libvirt.run([&](DomainHost& host) { host.define_shut_off(file, files); });
+  const uint64_t stamp = co_await parts_.libvirt.run([&](DomainHost& host) {
+    host.define_shut_off(file, files);
+    return host.stamp_of(file.guest().libvirt()).definition;
+  });
+  co_await parts_.files.set_stamp(file.guest().libvirt().uuid(), stamp);
 }
 
 // ---- Both
@@ -255,6 +264,7 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
   const MoveId move{record.first_instance()};
   const Verdict verdict = ledger::verdict_of(record, self_.host, move);
   const bool is_owner = record.owner() == self_.host;
+  if (ledger::is_award_due(record.verdict())) co_return co_await fence_for_award(parts_, record);
   // A destination may yet be asked to begin.
   if (verdict == Verdict::kUnknown || (verdict == Verdict::kOpen && !is_owner)) co_return;
   const proto::LibvirtDomain& domain = record.definition().libvirt();

@@ -33,7 +33,7 @@ class Domains {
   Task<proto::Done> shut_down(std::string uuid);
   Task<proto::Done> label(proto::LabelDomain labels);
   Task<> list_entries(proto::ExaminedHost& answer);
-  Task<proto::Done> define(proto::DefineDomain request);
+  Task<proto::Done> check_award(proto::DefineDomain request);
   Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);
   Task<uint32_t> await_trial_check(std::string guest);
   std::shared_ptr<guest::LocalGuest> find(const std::string& guest) const;  // null if none

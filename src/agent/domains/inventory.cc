@@ -241,7 +241,11 @@ proto::Inventory Inventory::current() const {
     fence.set_uuid(uuid);
     fence.set_source(file.source());
     fence.set_destination(file.destination());
-    fence.set_runs(entries_.contains(uuid) && entries_.at(uuid).listed.motion == Motion::kRuns);
+    const Motion motion =
+        entries_.contains(uuid) ? entries_.at(uuid).listed.motion : Motion::kShutOff;
+    const auto instance = guests_.domain(uuid);
+    fence.set_runs(motion == Motion::kRuns ||
+                   (motion > Motion::kRuns && instance && !instance->vmm().is_held()));
     if (const auto doubt = doubts_.find(MoveId{file.move()}); doubt != doubts_.end())
       fence.set_doubt(doubt->second);
   }

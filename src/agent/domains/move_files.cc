@@ -66,6 +66,14 @@ Task<> MoveFiles::write(proto::MoveFile file) {
   });
 }
 
+Task<> MoveFiles::set_stamp(std::string uuid, uint64_t stamp) {
+  proto::MoveFile& file = files_.at(uuid);
+  file.set_stamp(stamp);
+  file.set_checksum(checksum_of(file));
+  const std::string content = file.SerializeAsString();
+  co_await blocking().run([&] { replace_file(path_of(uuid), content); });
+}
+
 Task<> MoveFiles::remove(std::string uuid) {
   co_await blocking().run([&] {
     if (fs::exists(path_of(uuid))) fs::remove(path_of(uuid));  // the disk may be read-only

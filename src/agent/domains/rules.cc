@@ -8,6 +8,7 @@ using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
 using enum MoveFacts::Autostart;
+using enum MoveFacts::Word;
 
 // The source keeps its copy and its definition until the destination has said one of three things.
 // A domain that may have run stays at the destination, even after a reboot. All that is needed to
@@ -28,24 +29,34 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kArriving && !facts.is_source) return kEndProcess;
   if (facts.process == kHeld) return facts.verdict == Verdict::kWon ? kResume : kEndProcess;
   if (facts.process == kHeldButRuns) return kResume;
-  const bool missed_autostart =
-      facts.has_rebooted && facts.autostart != kOff && facts.process == kNone;
-  if (missed_autostart && facts.has_other_holder) return kDropAutostart;
-  if (facts.autostart == kParked) return kUnparkAutostart;
+  if (facts.word == kAwardDue) return kCarryOutAward;
+  const bool is_down = facts.process == kNone && facts.is_defined;
   // The domain may have run at its destination, and have other disks by now than this definition.
-  const bool is_returned = facts.is_source && facts.verdict == Verdict::kWonShutOff;
-  return missed_autostart && !is_returned ? kReleaseAndStart : kRelease;
+  if (is_down && is_returned(facts) && facts.has_disks_in_doubt) return kAwaitDisks;
+  const bool missed_autostart = is_down && facts.has_rebooted && facts.autostart != kOff &&
+                                !is_returned(facts) && facts.word != kAwarded;
+  if (missed_autostart && facts.word != kCleared) return kAwaitSearch;
+  if (facts.word == kWaiting) return kEndWait;
+  if (facts.autostart == kParked) return kUnparkAutostart;
+  return missed_autostart ? kReleaseAndStart : kRelease;
 }
 
 MoveStep as_loser(const MoveFacts& facts) {
+  if (facts.awaits_keeper) return kAwaitKeeper;
   // A source is handed over only while it is held. So this is no spare copy, and may be the guest.
   if (facts.is_source && (facts.process == kFree || facts.process == kArriving)) return kStayFenced;
   if (facts.process != kNone) return facts.has_rebooted ? kStayFenced : kEndProcess;
+  // They may have moved the domain here by hand, and then this is its only definition.
+  if (!facts.is_source && facts.is_defined && facts.is_redefined) return kDisownVerdict;
   if (!facts.is_source && facts.arrival == kNeverRan) return kDiscard;
   return facts.is_defined ? kUndefine : kRelease;
 }
 
 }  // namespace
+
+bool is_returned(const MoveFacts& facts) {
+  return facts.is_source && facts.verdict == Verdict::kWonShutOff && facts.word < kAwardDue;
+}
 
 MoveStep next_step(const MoveFacts& facts) {
   switch (facts.verdict) {

@@ -13,8 +13,11 @@ struct MoveFacts {
 
   // From the ledger.
   ledger::Verdict verdict = ledger::Verdict::kUnknown;
-  bool owes_definition = false;   // the domain had one, and its arrival has not been reported
-  bool has_other_holder = false;  // somebody defined it on another host while this one was lost
+  bool owes_definition = false;  // the domain had one, and its arrival has not been reported
+  bool awaits_keeper = false;    // at a loser: see ledger::awaits_keeper()
+  // At a winner: see proto::Verdict.
+  enum class Word { kUnasked, kWaiting, kCleared, kAwardDue, kAwarded };
+  Word word = Word::kUnasked;
 
   // From libvirt.
   enum class Process {
@@ -30,6 +33,8 @@ struct MoveFacts {
   bool is_defined = false;
   enum class Autostart { kOff, kParked, kOn };  // see DomainHost::park_autostart()
   Autostart autostart = Autostart::kOff;
+  bool is_redefined = false;  // others have replaced the definition that the move brought here
+  bool has_disks_in_doubt = false;  // it counts only for a domain that was returned to its source
 
   auto operator<=>(const MoveFacts&) const = default;
 };
@@ -39,19 +44,24 @@ enum class MoveStep {
   kResume,  // ends the hold. A domain that was suspended before stays so
   kEndProcess,
   kUnparkAutostart,
-  kDropAutostart,
   kDefineAgain,
-  kUndefine,  // and keep a copy
+  kCarryOutAward,  // and report that
+  kUndefine,       // and keep a copy
 
   // These change the ledger.
   kAbort,
   kReportResumed,  // after syncing what is needed to start the domain here
   kReportDied,     // likewise
   kReportNeverRan,
+  kEndWait,
+  kDisownVerdict,  // so that the move is unknown, and an administrator says who keeps the domain
 
   // These wait for the ledger to change.
   kKeepSpare,   // paused, and checked against what was sent
   kStayFenced,  // for an administrator
+  kAwaitDisks,  // these two first tell the ledger so
+  kAwaitSearch,
+  kAwaitKeeper,
 
   // These remove the move file.
   kRelease,
@@ -59,6 +69,7 @@ enum class MoveStep {
   kDiscard,  // first removes the definition and the files of an arrival that never ran
 };
 
+bool is_returned(const MoveFacts& facts);  // as ledger::is_returned()
 MoveStep next_step(const MoveFacts& facts);
 
 }  // namespace gangway::agent

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/domains/award.h"
 #include "agent/nova/nova_host.h"
 #include "move/destination_move.h"
 #include "move/recovery.h"
@@ -13,6 +14,8 @@ using ledger::Verdict;
 using enum MoveStep;
 using Autostart = MoveFacts::Autostart;
 using Process = MoveFacts::Process;
+using Word = MoveFacts::Word;
+using Wait = proto::Verdict::Wait;
 
 Task<bool> Settler::settle() {
   if (move_ != 0) record_ = co_await parts_.ledger.confirm(name_, move_);
@@ -23,6 +26,7 @@ Task<bool> Settler::settle() {
       throw Error(Error::kUnknown, "the end of its move has had no effect yet");
     co_await take(step);
     if (step == kRelease || step == kReleaseAndStart || step == kDiscard) co_return true;
+    if (step == kAwaitDisks || step == kAwaitSearch || step == kAwaitKeeper) co_return false;
     const bool has_reported = step == kKeepSpare || step == kReportResumed || step == kReportDied;
     if (has_reported && record_ && record_->has_uncommitted()) co_return false;
   }
@@ -73,12 +77,23 @@ Task<> Settler::gather_facts() {
                      : state.autostart         ? Autostart::kOn
                                                : Autostart::kOff;
   facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
-  facts_.has_other_holder = !record_->other_holder().empty();
-}
-
-Task<> Settler::drop_autostart(std::string reason) {
-  co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(domain_.uuid(), false); });
-  parts_.notices.add(name_, "kept", "it has no autostart here now, since " + reason);
+  facts_.awaits_keeper = record_->awaits_keeper();
+  // After a return or an award, it has been decided which definition counts.
+  if (facts_.verdict == Verdict::kLost && !facts_.is_source && file_.has_stamp() &&
+      record_->state() == proto::GuestRecord::RUNNING) {
+    const auto look = [&](DomainHost& host) { return host.stamp_of(domain_).definition; };
+    facts_.is_redefined = co_await parts_.libvirt.peek(look) != file_.stamp();
+  }
+  const proto::Verdict& verdict = record_->verdict();
+  facts_.word = ledger::is_award_due(verdict)               ? Word::kAwardDue
+                : verdict.has_award()                       ? Word::kAwarded
+                : verdict.cleared_boot_id() == self.boot_id ? Word::kCleared
+                : verdict.wait().cause() != Wait::NONE      ? Word::kWaiting
+                                                            : Word::kUnasked;
+  if (is_returned(facts_) && facts_.process == Process::kNone && facts_.is_defined) {
+    doubt_ = co_await doubt_about_disks(parts_, file_.guest());
+    facts_.has_disks_in_doubt = !doubt_.empty();
+  }
 }
 
 // Another host has chosen that size, and libvirt would start it without looking at the room.
@@ -86,8 +101,11 @@ Task<> Settler::check_size_of_next_boot() {
   if (facts_.is_source || facts_.autostart != Autostart::kParked) co_return;
   const uint64_t bytes = co_await parts_.libvirt.run(
       [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
-  if (bytes > file_.guest().memory_bytes() + parts_.guests.room())
-    co_await drop_autostart("its next boot would take more memory than this host has left");
+  if (bytes <= file_.guest().memory_bytes() + parts_.guests.room()) co_return;
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(domain_.uuid(), false); });
+  parts_.notices.add(name_, "kept",
+                     "it has no autostart here now, since its next boot would take more memory "
+                     "than this host has left");
 }
 
 // `virsh undefine` waits for an incoming migration, and takes effect as the guest resumes.
@@ -120,10 +138,21 @@ Task<> Settler::take(MoveStep step) {
     case kUnparkAutostart:
       if (facts_.verdict == Verdict::kWonShutOff) co_await check_size_of_next_boot();
       co_return co_await libvirt.run([&](DomainHost& host) { host.unpark_autostart(domain_); });
-    case kDropAutostart:
-      co_return co_await drop_autostart(
-          fmt::format("{} has it too; `virsh undefine` it on the host that is not to keep it",
-                      record_->other_holder()));
+    case kCarryOutAward:
+      if (!facts_.is_source) co_await sync_arrival();
+      record_ = co_await carry_out_award(parts_, file_, record_->verdict().award());
+      co_return;
+    case kAwaitDisks:
+      co_return co_await report_wait(Wait::DISKS);
+    case kAwaitSearch:
+      co_return co_await report_wait(Wait::SEARCH);
+    case kEndWait:
+      co_return co_await report_wait(Wait::NONE);
+    case kDisownVerdict:
+      record_ = co_await parts_.ledger.ask(ledger::settled_request(name_, move_));
+      co_return;
+    case kAwaitKeeper:
+      co_return;
     case kDefineAgain:
       co_return co_await define_again();
     case kUndefine:
@@ -280,22 +309,19 @@ Task<> Settler::report(Report::What what) {
   record_ = co_await parts_.ledger.ask(std::move(change), ledger::Urgent::kSoon);
 }
 
-// The domain may have run at its destination, and have got other disks there. If the storage
-// suggests that, the move file stays until an administrator has named them.
-Task<> Settler::check_disks() {
-  if (facts_.process != Process::kNone || parts_.disks_confirmed.contains(move_)) co_return;
-  proto::DefineDomain request;
-  *request.mutable_definition() = file_.guest();
-  const auto check = [&](DomainHost& host) { host.update_disks(request); };
-  const auto error = co_await try_await(parts_.libvirt.run(check));
-  if (!error) co_return;
-  if (error->kind() == Error::kUnknown) throw Error(*error);
-  parts_.inventory.set_doubt(move_, error->what());
-  throw Error(Error::kCorrupt, "{}", error->what());
+Task<> Settler::report_wait(Wait::Cause cause) {
+  proto::ChangeGuest change = ledger::confirm_request(name_, move_);
+  Wait& wait = *change.mutable_confirm()->mutable_wait();
+  wait.set_cause(cause);
+  wait.set_boot_id(parts_.ledger.self().boot_id);
+  wait.set_boot_id_of_move(file_.boot_id());
+  const Wait& known = record_->verdict().wait();
+  if (known.cause() != cause || known.boot_id() != wait.boot_id())
+    record_ = co_await parts_.ledger.ask(std::move(change));
+  parts_.inventory.set_doubt(move_, cause == Wait::DISKS ? doubt_ : "");
 }
 
 Task<> Settler::release(bool start) {
-  if (facts_.is_source && facts_.verdict == Verdict::kWonShutOff) co_await check_disks();
   const bool has_won = facts_.verdict != Verdict::kLost;
   // An earlier daemon may have died between undefining it and syncing that.
   if (!has_won) co_await undefine();

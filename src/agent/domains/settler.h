@@ -19,8 +19,6 @@ struct DomainParts {
   DomainNotices notices{ledger.unfenced()};
   Inventory inventory{libvirt, files, guests};
   NovaHost* nova = nullptr;  // if its configuration has a [nova]
-  std::set<MoveId>
-      disks_confirmed;  // the moves whose disks `gangway vm settle` has checked or named
   // By UUID, for shut-off domains that leave. Each ends with its move's verdict, or with its file.
   std::map<std::string, guest::DomainHost::DefinitionLock> locks;
 };
@@ -32,8 +30,8 @@ class Settler {
  public:
   Settler(DomainParts& parts, proto::MoveFile file) : parts_(parts), file_(std::move(file)) {}
 
-  // Returns false if the move waits for its other end. Throws Error::kCorrupt if it waits for an
-  // administrator.
+  // Returns false if the move waits for the ledger to change. Throws Error::kCorrupt if the ledger
+  // and this host contradict each other.
   Task<bool> settle();
 
  private:
@@ -49,11 +47,10 @@ class Settler {
   Task<> undefine();
   Task<> undefine_locked(guest::DomainHost::DefinitionLock lock);
   Task<> define_again();
-  Task<> drop_autostart(std::string reason);
   Task<> check_size_of_next_boot();
   Task<> sync_arrival();
   Task<> report(Report::What what);
-  Task<> check_disks();
+  Task<> report_wait(proto::Verdict::Wait::Cause cause);
   Task<> release(bool start);
   Task<bool> is_edited();
   void tell_undefined(const std::string& kept, bool is_edited);
@@ -69,6 +66,7 @@ class Settler {
   MoveFacts facts_;
   std::shared_ptr<guest::LocalGuest> instance_;  // the move's, unless it has gone
   std::string refusal_;                          // why an arrival could not be resumed
+  std::string doubt_;                            // about the disks of a domain that was returned
   bool has_undefined_ = false;
 };
 

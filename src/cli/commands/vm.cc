@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kGuestsInOneRequest = 2000;
 constexpr Client::Waits kStarting{.reply = 75s};  // the coordinator waits a minute for guests
 constexpr int kMaxRounds = 10;                    // of such a minute
+constexpr Client::Waits kSettlingAll{.reply = 10min};
 
 struct Options {
   std::string file;
@@ -23,6 +24,7 @@ struct Options {
   std::optional<std::string> tenant, group;
   std::optional<bool> isolated;
   bool all = false;
+  bool ignore_silent_hosts = false;
   std::map<std::string, std::string> filters;  // as in api::ListVms
 };
 
@@ -119,10 +121,29 @@ void definition(Invocation& invocation, const Options& options) {
   invocation.show(to_json(saved), saved.xml(), Invocation::Words::kExact);
 }
 
+void settle_all(Invocation& invocation, const Options& options) {
+  api::SettleAllVms request;
+  request.set_ignore_silent_hosts(options.ignore_silent_hosts);
+  const auto all =
+      invocation.client().call<api::SettledVms>("POST /v1/vms/settle", request, kSettlingAll);
+  std::string text = fmt::format("Settled {}.", counted(all.hosts().size(), "domain"));
+  for (const auto& [name, why] :
+       std::map<std::string, std::string>(all.refused().begin(), all.refused().end()))
+    text += fmt::format("\n{}: {}", name, why);
+  invocation.show(to_json(all), text);
+  if (!all.refused().empty())
+    throw Error(Error::kConflict, "{} could not be settled",
+                counted(all.refused().size(), "domain"));
+}
+
 void settle(Invocation& invocation, const Options& options) {
+  if (options.all) return settle_all(invocation, options);
+  if (options.name.empty() || options.host.empty())
+    throw Error(Error::kInvalid, "give a NAME and --on HOST, or --all");
   check_name("a guest", options.name);
   api::SettleVm request;
   request.set_host(options.host);
+  request.set_ignore_silent_hosts(options.ignore_silent_hosts);
   for (const std::string& disk : options.disks) {
     const size_t sign = disk.find('=');
     if (sign == std::string::npos ||
@@ -135,8 +156,7 @@ void settle(Invocation& invocation, const Options& options) {
   invocation.show(to_json(settled),
                   settled.active()
                       ? fmt::format("{} runs on {}.", options.name, options.host)
-                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`, "
-                                    "unless its disks were moved to other files on the lost host.",
+                      : fmt::format("{} is shut off on {}. Start it there with `virsh start {}`.",
                                     options.name, options.host, settled.uuid()));
 }
 
@@ -270,16 +290,24 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "`virsh define` on another host. Undefine it on the dead host before that starts domains "
       "again.");
   command = add(vm, "settle", "Say which host keeps a domain whose move cannot end", settle);
-  command->add_option("NAME", options->name, "The guest")->required();
-  add_value(command, "--on", "HOST", options->host, "The host that keeps it")->required();
-  add_value(command, "--disk", "TARGET=FILE", options->disks,
-            "The file that the guest wrote last, if a snapshot or a commit may have changed it")
-      ->allow_extra_args(false);
+  auto* name = command->add_option("NAME", options->name, "The guest");
+  auto* keeper = add_value(command, "--on", "HOST", options->host, "The host that keeps it");
+  auto* disks = add_value(command, "--disk", "TARGET=FILE", options->disks,
+                          "For each writable disk: the file that the guest wrote last")
+                    ->allow_extra_args(false);
+  command->add_flag("--ignore-silent-hosts", options->ignore_silent_hosts,
+                    "You know that it runs on none of the hosts that do not answer");
+  command
+      ->add_flag("--all", options->all,
+                 "Each domain that an upgrade or a restore has fenced, on the host that has it")
+      ->excludes(name, keeper, disks);
   command->footer(
       "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
       "start`\n"
       "works there. A copy that the move had paused is ended, and the other end undefines its "
-      "own.");
+      "own.\n"
+      "If a disk must be named and is not, it prints the files that the move saved.\n"
+      "raw:FILE or qcow2:FILE gives a file's format.");
   command = add(vm, "export-image", "Save an emulated guest's memory as of its last move, raw",
                 export_image);
   command->add_option("NAME", options->name, "The guest")->required();

@@ -2,8 +2,9 @@
 
 #include <ranges>
 
-#include "control/controllers/domain_search.h"
-#include "control/controllers/other_holders.h"
+#include "base/names.h"
+#include "control/controllers/lost_domains.h"
+#include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/rules/upgrade.h"
@@ -22,29 +23,55 @@ void give_way_to_namesake(const Records& records, proto::GuestDefinition& domain
     domain.set_name(ledger::unique_name(domain.libvirt()));
 }
 
-// An administrator may have defined it elsewhere, or a later move may have taken it there.
-Names other_owners(const ClusterView& cluster, const proto::MoveRecord& move) {
-  const std::string& uuid = move.domain().definition().libvirt().uuid();
-  Names hosts = cluster.inventory.owners_of(uuid);
-  hosts.erase(move.domain().keeper());
-  std::erase_if(hosts, [&](auto& host) { return cluster.inventory.is_outdated_about(host, uuid); });
-  return hosts;
+constexpr char kIgnoreSilent[] = " --ignore-silent-hosts";
+
+std::string some_of(const Names& hosts) {
+  return fmt::format("{:.200}", fmt::to_string(fmt::join(hosts, ", ")));
 }
 
-Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move) {
+// How to give a domain to a host that has no current definition of it. `others` lacks the host
+// that has lost it.
+std::string advice_to_settle(const proto::GuestDefinition& domain, const std::string& host,
+                             const Holders& others, bool has_its_state) {
+  const std::string& name = domain.name();
+  if (!others.running.empty())
+    return fmt::format("run `gangway vm settle {} --on {}`, where it runs", name,
+                       *others.running.begin());
+  const Holders rivals = others.without({host});
+  std::string first, options;
+  if (!has_its_state && !rivals.startable.empty())
+    first += fmt::format("undefine it on {} or else name that host, ", some_of(rivals.startable));
+  if (!has_its_state && domain.libvirt().has_own_state() && !others.startable.contains(host)) {
+    first += fmt::format(
+        "see whether it can do without its TPM's state and firmware variables, define it on {} "
+        "from "
+        "`gangway vm definition {}`, ",
+        host, name);
+  }
+  if (!rivals.silent.empty())
+    first += fmt::format("make sure that it does not run on {}, ", some_of(rivals.silent));
+  for (const std::string& target : domain.libvirt().written_disks()) {
+    if (is_name(target)) options += fmt::format(" --disk {}=FILE", target);
+  }
+  return fmt::format("{}{}run `gangway vm settle {} --on {}{}{}`{}", first,
+                     first.empty() ? "" : "and ", name, host, options,
+                     rivals.silent.empty() ? "" : kIgnoreSilent,
+                     options.empty() ? "" : ", with the files that it wrote last");
+}
+
+Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move,
+                         const Holders& others) {
   const std::string& keeper = move.domain().keeper();
-  const Names owners = other_owners(cluster, move);
-  const std::string& other_end = keeper == move.source() ? move.destination() : move.source();
-  const std::string& other = owners.empty() ? other_end : *owners.begin();
+  const std::string& other = keeper == move.source() ? move.destination() : move.source();
   Trouble trouble{move.domain().definition(), keeper, move.gang()};
   give_way_to_namesake(cluster.records, trouble.domain);
   const std::string name = trouble.domain.name();
   trouble.is_down = cluster.fencing.is_known_off(keeper);
   trouble.awaits_upgrade = ledger::is_of_upgrade(move);
-  trouble.can_settle = move.domain().source_is_fenced() && !trouble.awaits_upgrade;
+  trouble.can_settle = ledger::is_keeper_fenced(move.domain()) && !trouble.awaits_upgrade;
   if (trouble.awaits_upgrade) {
     trouble.text = fmt::format("{} has it, and has not answered since the upgrade", keeper);
-    if (!move.domain().source_is_fenced()) return trouble;
+    if (!ledger::is_keeper_fenced(move.domain())) return trouble;
     trouble.text += fmt::format(
         "; to run it elsewhere, confirm {0} off, define it there from `gangway vm definition {1}`, "
         "and run `gangway vm settle {1} --on HOST`",
@@ -58,25 +85,58 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
         keeper, name);
     return trouble;
   }
+  const bool has_latest = ledger::is_returned(move) && has(move.domain().unsettled(), other);
+  const std::string advice =
+      has_latest ? fmt::format("run `gangway vm settle {} --on {}`", name, other)
+                 : advice_to_settle(trouble.domain, other, others, /*has_its_state=*/false);
   trouble.text =
       trouble.is_down
-          ? fmt::format(
-                "it went down with {0} in its move; if {0} will not return soon, run `gangway vm "
-                "settle {1} --on {2}`",
-                keeper, name, other)
+          ? fmt::format("it went down with {0} in its move; if {0} will not return soon, {1}",
+                        keeper, advice)
           : fmt::format(
                 "{0} has it, and fell silent in its move; if {0} has lost power, run `gangway host "
-                "confirm-off {0} && gangway vm settle {1} --on {2}`",
-                keeper, name, other);
-  if (!owners.empty()) {
-    trouble.text += fmt::format(", or both {} and {} will have it", keeper, other);
-  } else if (cluster.racks.unreachable(other)) {
+                "confirm-off {0}`, and then {1}",
+                keeper, advice);
+  if (others.running.empty() && cluster.racks.unreachable(other)) {
     trouble.text += fmt::format(
         "; if {} stays away too, define it on a third host from `gangway vm definition {}`, and "
         "name that one",
         other, name);
   }
   return trouble;
+}
+
+// Empty if the keeper is about to be let go.
+std::string why_keeper_waits(const ClusterView& cluster, const std::string& host,
+                             const std::string& name, const proto::Inventory::Fence& fence,
+                             LastSeen& seen) {
+  const proto::MoveRecord& move =
+      value_at(cluster.ledger.moves.all(), ledger::move_name(fence.move())).record;
+  const proto::Verdict& verdict = move.domain();
+  if (verdict.keeper() != host) return "";
+  if (verdict.wait().cause() != proto::Verdict::Wait::SEARCH) {
+    const std::string& lost = move.destination();
+    if (fence.doubt().empty() || !ledger::is_returned(move) || !has(verdict.unsettled(), lost) ||
+        !cluster.racks.live(lost))
+      return fence.doubt();
+    return fmt::format(
+        "{0} is back, and has its latest definition; run `gangway vm settle {1} --on {0}`", lost,
+        name);
+  }
+  const Holders others = seen.holders_of(fence.uuid()).without({host});
+  const Names against = hosts_against_start(cluster, move, others);
+  if (against.empty()) return "";
+  if (!others.running.empty()) {
+    return fmt::format(
+        "{0} has rebooted, and does not start it, since it runs on {1}; run `gangway vm settle {2} "
+        "--on {1}`",
+        host, *others.running.begin(), name);
+  }
+  return fmt::format(
+      "{0} has rebooted, and does not start it, since another host may have it ({1}); unless you "
+      "have "
+      "put it there, run `gangway vm settle {2} --on {0}{3}`",
+      host, some_of(against), name, others.silent.empty() ? "" : kIgnoreSilent);
 }
 
 bool is_logged(const Records& records, const Event& event) {
@@ -92,18 +152,22 @@ bool is_logged(const Records& records, const Event& event) {
 std::vector<Trouble> find_stranded(const ClusterView& cluster) {
   const Records& records = cluster.records;
   std::vector<Trouble> troubles;
+  LastSeen seen(cluster);
   for (const std::string& name : records.uncommitted()) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (!guest.definition().has_libvirt() || !cluster.racks.unreachable(guest.owner())) continue;
     const proto::MoveRecord& move = guest.uncommitted().move();
-    const Names others = hosts_that_may_have(cluster, guest);
+    const Holders holders = seen.holders_of(guest.definition().libvirt().uuid())
+                                .without({move.source(), guest.owner()});
+    const Names others = hosts_against_return(guest, holders);
     Trouble trouble{guest.definition(), guest.owner(), move.gang()};
     trouble.is_down = cluster.fencing.is_known_off(guest.owner());
     if (trouble.is_down && others.empty()) continue;  // it is about to be returned
-    const std::string advice = fmt::format(
-        "unless you had migrated it on to another host ({:.200}), run `gangway vm settle {} --on "
-        "{}`",
-        fmt::to_string(fmt::join(others, ", ")), name, move.source());
+    std::string advice =
+        advice_to_settle(guest.definition(), move.source(), holders, /*has_its_state=*/true);
+    if (holders.running.empty())
+      advice = fmt::format("unless you had migrated it on to another host ({}), {}",
+                           some_of(others), advice);
     trouble.text =
         trouble.is_down
             ? fmt::format("it went down with {} in its move; {}", guest.owner(), advice)
@@ -125,8 +189,9 @@ std::vector<Trouble> find_stranded(const ClusterView& cluster) {
       if (ledger::is_trial(move->domain().definition())) continue;  // nobody wants it back
       if (move->domain().keeper() != host || !records.moving_as(uuid).empty()) continue;
       // A keeper with a move file goes by its verdict when it returns, wherever the domain is then.
-      const Trouble trouble = with_lost_keeper(cluster, *move);
-      if (trouble.can_settle || other_owners(cluster, *move).empty()) troubles.push_back(trouble);
+      const Holders others = seen.holders_of(uuid).without({host});
+      const Trouble trouble = with_lost_keeper(cluster, *move, others);
+      if (trouble.can_settle || others.running.empty()) troubles.push_back(trouble);
     }
   }
   return troubles;
@@ -163,11 +228,11 @@ bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,
 std::vector<Trouble> find_fenced(const ClusterView& cluster) {
   std::vector<Trouble> troubles;
   if (ledger::is_disputed(cluster.ledger)) return troubles;  // the right store may know them all
+  LastSeen seen(cluster);
   for (const std::string& host : cluster.inventory.hosts_with_fences()) {
     const Listing& listing = cluster.inventory.listing(host);
     for (const proto::Inventory::Fence& fence : listing.fences) {
       const bool is_unknown = is_unknown_to_store(cluster, host, fence);
-      if (!is_unknown && fence.doubt().empty()) continue;
       Trouble trouble{.host = host, .is_down = !listing.has_process_of(fence.uuid())};
       trouble.domain.set_name(fence.guest());
       trouble.domain.mutable_libvirt()->set_uuid(fence.uuid());
@@ -181,8 +246,9 @@ std::vector<Trouble> find_fenced(const ClusterView& cluster) {
                     "{} does not know how its move from {} to {} ended, and the store cannot say; "
                     "run `gangway vm settle {} --on HOST` for the host that is to keep it",
                     host, fence.source(), fence.destination(), fence.guest());
-      if (!is_unknown) trouble.text = fence.doubt();
-      troubles.push_back(std::move(trouble));
+      if (!is_unknown)
+        trouble.text = why_keeper_waits(cluster, host, trouble.domain.name(), fence, seen);
+      if (!trouble.text.empty()) troubles.push_back(std::move(trouble));
     }
   }
   return troubles;
@@ -221,9 +287,10 @@ void DomainTroubles::step() {
     for (const proto::MoveRecord* move : cluster_.records.unsettled_on(host))
       cluster_.racks.request_reconcile(host, move->guest());
   }
-  if (noting_holders_.is_due()) {
-    cluster_.term.start("noting other holders of domains",
-                        noting_holders_.run(0s, [this] { return note_other_holders(cluster_); }));
+  if (recovering_.is_due() &&
+      !(cluster_.records.uncommitted().empty() && cluster_.records.unsettled_hosts().empty())) {
+    cluster_.term.start("recovering lost domains",
+                        recovering_.run(0s, [this] { return recover_lost_domains(cluster_); }));
   }
   const auto earlier = std::exchange(logged_, {});
   const auto log = [&](const Event& event) {

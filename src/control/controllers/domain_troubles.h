@@ -25,15 +25,15 @@ void add_stranded(const ClusterView& cluster, api::Drain& drain);
 // Whether the store will never give the host a verdict on this move file.
 bool is_unknown_to_store(const ClusterView& cluster, const std::string& host,
                          const proto::Inventory::Fence& fence);
-// The domains that such a file keeps from starting.
+// The domains that a host will not start until an administrator has spoken.
 std::vector<Trouble> find_fenced(const ClusterView& cluster);
 
 std::map<std::string, Trouble> find_troubles(const ClusterView& cluster);  // of both, by guest
 
 std::string describe_doubled(const Names& hosts);  // that run one domain
 
-// Reminds the ends of decided moves to settle, and logs an event for each stranded or doubled
-// domain.
+// Reminds the ends of decided moves to settle, runs recover_lost_domains(), and logs an event for
+// each stranded or doubled domain.
 class DomainTroubles {
  public:
   explicit DomainTroubles(ClusterView& cluster) : cluster_(cluster) {}
@@ -43,7 +43,7 @@ class DomainTroubles {
  private:
   ClusterView& cluster_;
   Time next_step_;
-  SoleTask noting_holders_;
+  SoleTask recovering_;
   std::set<std::pair<std::string, std::string>> logged_;  // guests and texts
 };
 

@@ -68,38 +68,12 @@ bool UncommittedMoves::must_skip_check(const std::string& name, const proto::Gue
           is_long_unreachable(move.source()) || has_check_stalled(name, move.source()));
 }
 
-// A destination that has rebooted says for itself what became of the domain.
+// A destination that has rebooted says for itself what became of the domain. For one that is off,
+// see lost_domains.h.
 void UncommittedMoves::reconcile_domain(const std::string& name, const proto::GuestRecord& guest) {
   // The right store may have a verdict.
   if (ledger::is_on_probation(cluster_.ledger) || !cluster_.is_polled()) return;
-  const MoveRecord& move = guest.uncommitted().move();
-  const bool is_off = cluster_.fencing.is_known_off(guest.owner());
-  if (!is_off) searches_.erase(move.id());
-  if (is_off) {
-    const std::string& uuid = guest.definition().libvirt().uuid();
-    const Time handed_over = now() - cluster_.records.uncommitted_for(name);
-    for (const std::string& host : cluster_.inventory.owners_of(uuid)) {
-      // A silent host may still list the domain from a time before this move.
-      if (host == move.source() || !cluster_.inventory.has_answered(host, handed_over)) continue;
-      if (cluster_.inventory.is_outdated_about(host, uuid)) return;  // its list is on its way
-      const std::string reason =
-          fmt::format("{} is off, and others have taken it to {}", guest.owner(), host);
-      return queue_.write(name,
-                          ledger::abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms()));
-    }
-    if (!searches_[move.id()].is_nowhere(cluster_, guest)) return;
-    const std::string text = fmt::format(
-        "it went down with {0} in its move, and is shut off on {1}; start it there with `virsh "
-        "start`. If it was transient, or libvirt refuses, first run `gangway vm settle {2} --on "
-        "{1}`",
-        guest.owner(), move.source(), name);
-    queue_.write(name, ledger::return_shut_off(guest, "that host is off", unix_ms()),
-                 Event{.kind = "returned",
-                       .subject = name,
-                       .drain = move.gang(),
-                       .text = text,
-                       .request_id = move.id()});
-  } else if (must_skip_check(name, guest)) {
+  if (!cluster_.fencing.is_known_off(guest.owner()) && must_skip_check(name, guest)) {
     queue_.write(name, ledger::end_source_check(guest, MoveRecord::SKIPPED, unix_ms()));
   }
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/controllers/domain_search.h"
 #include "control/controllers/work_queue.h"
 
 namespace gangway::control {
@@ -28,8 +27,7 @@ class UncommittedMoves {
   };
 
   ClusterView& cluster_;
-  std::map<std::string, Source> sources_;      // of the checks that have taken long
-  std::map<uint64_t, DomainSearch> searches_;  // by move, for domains whose destinations are off
+  std::map<std::string, Source> sources_;  // of the checks that have taken long
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
 };
 

@@ -21,6 +21,10 @@ constexpr int kFetchesInRack = 4;
 // Their answers arrive together, and the election's heartbeat waits behind them.
 constexpr int kFetchesInStep = 64;
 
+bool is_stopped(const proto::Verdict& verdict) {
+  return verdict.is_shut_off() && !verdict.award().as_it_is();
+}
+
 }  // namespace
 
 bool Inventory::knows(const std::string& host) const {
@@ -174,7 +178,8 @@ void Inventory::note_verdict(const proto::MoveRecord* before, const proto::MoveR
     // A source that keeps its domain has listed it all along, unless it has stopped.
     const bool has_arrived =
         end == move.destination() && !index_.of(end).contains(uuid) && !fencing_.is_known_off(end);
-    if (!is_new || (runs_it && !has_arrived)) continue;
+    const bool is_untouched = end == verdict.keeper() && verdict.award().as_it_is();
+    if (!is_new || is_untouched || (runs_it && !has_arrived)) continue;
     index_.set(end, uuid, runs_it ? running_on(end, verdict.definition()) : nullptr);
   }
 }
@@ -272,8 +277,9 @@ void Inventory::absorb(const proto::LibvirtAnswer& answer, Time asked) {
   }
   // An end that has yet to settle may still have a paused copy, which will never run.
   for (const proto::MoveRecord* move : records_.unsettled_on(name)) {
-    if (move->domain().keeper() != name || move->domain().is_shut_off())
-      guests.erase(move->domain().definition().libvirt().uuid());
+    const proto::Verdict& verdict = move->domain();
+    if (verdict.keeper() != name || is_stopped(verdict))
+      guests.erase(verdict.definition().libvirt().uuid());
   }
   index_.replace(name, guests);
 }

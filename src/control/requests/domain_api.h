@@ -5,6 +5,9 @@
 
 namespace gangway::control {
 
+// Calls a host directly, and waits for its Done.
+Task<> call_host(ClusterView& cluster, std::string name, const google::protobuf::Message& request);
+
 // The requests that are only about libvirt's domains. coordinator.h has the rules for every call.
 class DomainApi {
  public:
@@ -13,9 +16,9 @@ class DomainApi {
   Task<api::VmList> label(api::LabelVm request, std::string actor);
   // The definition that the domain's last move saved. It throws as in saved_domains.h.
   Task<proto::SavedDomain> saved(std::string name);
-  // Returns once the domain can be started on that host. Throws Error::kConflict, and changes
-  // nothing, if another host runs it or could start it.
+  // As in settle.h.
   Task<api::SettledVm> settle(api::SettleVm request, std::string actor);
+  Task<api::SettledVms> settle_all(api::SettleAllVms request, std::string actor);
 
  private:
   Coordinator& coordinator_;

@@ -12,9 +12,11 @@ namespace {
 using proto::ChangeGuest;
 using proto::GuestRecord;
 using proto::MoveRecord;
+using Wait = proto::Verdict::Wait;
 
 // A move's record begins in epoch 1, and its handover makes that 2.
 constexpr uint64_t kDecidedEpoch = 3;
+constexpr size_t kMaxWaitBytes = 256;
 
 std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord& move) {
   const proto::Verdict& verdict = move.domain();
@@ -26,7 +28,12 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
   record.set_first_instance(move.id());
   record.set_epoch(kDecidedEpoch);
   record.set_decided_move(move.id());
-  record.set_other_holder(verdict.other_holder());
+  if (host != verdict.keeper()) {
+    record.set_awaits_keeper(awaits_keeper(move));
+    return record;
+  }
+  *record.mutable_verdict() = verdict;
+  record.mutable_verdict()->clear_definition();
   return record;
 }
 
@@ -35,6 +42,25 @@ DomainAnswer show_verdict(Effect effect, const MoveRecord& move, const std::stri
   if (host == move.source() && move.domain().source_is_fenced())
     effect.move.emplace(move).mutable_domain()->clear_source_is_fenced();
   return {std::move(effect), record_for(host, move)};
+}
+
+// A late copy of a request must not bring back a wait that the coordinator has ended.
+bool is_outdated(const Wait& wait, const proto::Verdict& verdict) {
+  return verdict.has_award() || wait.boot_id() == verdict.cleared_boot_id();
+}
+
+DomainAnswer hear_keeper(MoveRecord move, const ChangeGuest::Confirm& said) {
+  proto::Verdict& verdict = *move.mutable_domain();
+  if (said.wait().ByteSizeLong() > kMaxWaitBytes) throw Error(Error::kInvalid, "no such boot");
+  Effect effect;
+  if (is_award_due(verdict) && said.done_award() == verdict.award().id()) {
+    verdict.mutable_award()->set_is_done(true);
+    effect.move = move;
+  } else if (said.has_wait() && !is_outdated(said.wait(), verdict)) {
+    *verdict.mutable_wait() = said.wait();
+    effect.move = move;
+  }
+  return show_verdict(std::move(effect), move, verdict.keeper());
 }
 
 DomainAnswer change_move(GuestRecord guest, const ChangeGuest& change, const RequestContext& in) {
@@ -51,9 +77,12 @@ DomainAnswer change_move(GuestRecord guest, const ChangeGuest& change, const Req
 DomainAnswer settle(MoveRecord move, const std::string& host) {
   auto& unsettled = *move.mutable_domain()->mutable_unsettled();
   const auto found = std::ranges::find(unsettled, host);
-  if (found == unsettled.end()) return {};
+  // The host may have been awarded the domain since it last asked.
+  if (found == unsettled.end() || (host == move.domain().keeper() && is_award_due(move.domain())))
+    return {};
   unsettled.erase(found);
   if (host == move.source()) move.mutable_domain()->clear_source_is_fenced();
+  if (host == move.domain().keeper()) move.mutable_domain()->clear_wait();
   return {.effect = {.move = std::move(move)}};
 }
 
@@ -118,6 +147,8 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
                                             const ChangeGuest& change, const RequestContext& in) {
   if (decided != nullptr && decided->has_domain()) {
     if (change.has_settled()) return settle(*decided, in.caller);
+    if (in.caller == decided->domain().keeper() && has(decided->domain().unsettled(), in.caller))
+      return hear_keeper(*decided, change.confirm());
     return show_verdict({}, *decided, in.caller);
   }
   const bool is_domain = guest != nullptr && guest->definition().has_libvirt();
@@ -132,9 +163,14 @@ std::optional<DomainAnswer> apply_to_domain(const GuestRecord* guest, const Move
 proto::GuestDefinition definition_for_verdict(const GuestRecord& guest) {
   proto::GuestDefinition definition = guest.definition();
   definition.clear_libvirt();
-  definition.mutable_libvirt()->set_uuid(guest.definition().libvirt().uuid());
-  definition.mutable_libvirt()->set_name(guest.definition().libvirt().name());
-  definition.mutable_libvirt()->set_is_shut_off(guest.definition().libvirt().is_shut_off());
+  const proto::LibvirtDomain& whole = guest.definition().libvirt();
+  proto::LibvirtDomain& kept = *definition.mutable_libvirt();
+  kept.set_uuid(whole.uuid());
+  kept.set_name(whole.name());
+  kept.set_is_shut_off(whole.is_shut_off());
+  *kept.mutable_written_disks() = whole.written_disks();
+  kept.set_is_transient(whole.is_transient());
+  kept.set_has_own_state(whole.has_own_state());
   return definition;
 }
 
@@ -153,15 +189,42 @@ Effect with_verdict(Effect effect) {
   return {.remove = true, .move = std::move(effect.move)};
 }
 
-MoveRecord awarded(MoveRecord move, const std::string& keeper) {
+bool is_returned(const MoveRecord& move) {
+  const proto::Verdict& verdict = move.domain();
+  return verdict.keeper() == move.source() && verdict.is_shut_off() && !verdict.has_award() &&
+         move.handed_over_unix_ms() != 0;
+}
+
+bool is_award_due(const proto::Verdict& verdict) {
+  return verdict.has_award() && !verdict.award().is_done();
+}
+
+bool is_keeper_fenced(const proto::Verdict& verdict) {
+  return has(verdict.unsettled(), verdict.keeper()) &&
+         (verdict.source_is_fenced() || verdict.wait().cause() != Wait::NONE ||
+          is_award_due(verdict));
+}
+
+bool awaits_keeper(const MoveRecord& move) {
+  return is_keeper_fenced(move.domain()) && (is_returned(move) || is_award_due(move.domain()));
+}
+
+MoveRecord awarded(MoveRecord move, const std::string& keeper, const proto::Verdict::Award& award) {
   proto::Verdict& verdict = *move.mutable_domain();
   verdict.set_keeper(keeper);
   verdict.set_is_shut_off(true);
-  verdict.clear_other_holder();
   verdict.clear_source_is_fenced();
-  verdict.clear_unsettled();
-  verdict.add_unsettled(move.source());
-  verdict.add_unsettled(move.destination());
+  verdict.clear_wait();
+  *verdict.mutable_award() = award;
+  for (const std::string& host : {move.source(), move.destination(), keeper}) {
+    if (!has(verdict.unsettled(), host)) verdict.add_unsettled(host);
+  }
+  return move;
+}
+
+MoveRecord cleared(MoveRecord move) {
+  move.mutable_domain()->set_cleared_boot_id(move.domain().wait().boot_id());
+  move.mutable_domain()->clear_wait();
   return move;
 }
 

@@ -51,8 +51,22 @@ proto::GuestDefinition definition_for_verdict(const proto::GuestRecord& guest);
 
 // ---- For the coordinator.
 
-// An administrator's word that this end of the move keeps the domain, shut off. The other end must
-// be off, or have a move file.
-proto::MoveRecord awarded(proto::MoveRecord move, const std::string& keeper);
+// Whether the source has got the domain back after it may have run at the destination, and no
+// administrator has spoken since.
+bool is_returned(const proto::MoveRecord& move);
+bool is_award_due(const proto::Verdict& verdict);
+// Whether the keeper certainly cannot start the domain, and will ask the ledger before it can. Only
+// such a verdict may be changed.
+bool is_keeper_fenced(const proto::Verdict& verdict);
+// Whether the losers must keep what they have, since the keeper has no definition that it may
+// start.
+bool awaits_keeper(const proto::MoveRecord& move);
+
+// An administrator's word that this host keeps the domain. No instance of the move is resumed. Each
+// other end must be off, or have a move file.
+proto::MoveRecord awarded(proto::MoveRecord move, const std::string& keeper,
+                          const proto::Verdict::Award& award);
+// Lets a keeper that waits for a search start its domain.
+proto::MoveRecord cleared(proto::MoveRecord move);
 
 }  // namespace gangway::ledger

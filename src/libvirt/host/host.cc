@@ -7,11 +7,11 @@
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
-#include "libvirt/checks/outdated_disks.h"
 #include "libvirt/checks/prepared.h"
 #include "libvirt/connection/domain_events.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/host/examination.h"
+#include "libvirt/host/settled_definition.h"
 #include "libvirt/host/start_hook.h"
 #include "libvirt/host/trial.h"
 #include "libvirt/inventory/checkpoints.h"
@@ -31,17 +31,6 @@
 
 namespace gangway::libvirt {
 namespace {
-
-// The saved definition, checked, and with the request's disks.
-pugi::xml_document saved_xml(virConnectPtr connection, const proto::DefineDomain& request,
-                             const std::string& host, const Allowed& allowed) {
-  std::string text = unpack_xml(request.saved());
-  if (request.saved().author() != host)
-    text = checked_xml(connection, text, request.definition().libvirt().uuid(), allowed);
-  pugi::xml_document xml = parse_xml(text);
-  update_disks(connection, xml.first_child(), request, host, {allowed.begin(), allowed.end()});
-  return xml;
-}
 
 class Host final : public guest::DomainHost {
  public:
@@ -194,34 +183,9 @@ class Host final : public guest::DomainHost {
   // ---- Definitions
 
   void define(const proto::DefineDomain& request) override {
-    const std::string uuid = request.definition().libvirt().uuid();
-    const Allowed allowed = allowed_for(request.saved());
-    connection_.call("defining a domain", uuid, [=, host = settings_.host](virConnectPtr to) {
-      const pugi::xml_document xml = saved_xml(to, request, host, allowed);
-      const std::string name = pugi::xpath_query("domain/name").evaluate_string(xml);
-      remove_placeholder(to, uuid);
-      if (find_domain(to, uuid) || DomainHandle(virDomainLookupByName(to, name.c_str())))
-        throw Error(Error::kConflict, "this host has a domain of that name or UUID");
-      if (request.saved().author() != host) set_left_state_aside(to, xml.first_child(), allowed);
-      libvirt::define(to, print_xml(xml.first_child()));
-      add_checkpoints(get_domain(to, uuid), request.saved());
-    });
-  }
-
-  void update_disks(const proto::DefineDomain& request) override {
-    const std::string uuid = request.definition().libvirt().uuid();
-    const Allowed allowed = allowed_for(request.saved());
-    connection_.call("checking its disks", uuid, [=, settings = settings_](virConnectPtr to) {
-      const DomainHandle domain = find_domain(to, uuid);
-      if (!domain || !is_defined(domain) || is_placeholder(virDomainGetName(domain.get()))) {
-        if (request.has_saved()) saved_xml(to, request, settings.host, allowed);
-        return;
-      }
-      const pugi::xml_document xml =
-          parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
-      libvirt::update_disks(to, xml.first_child(), request, settings.host, settings.allow);
-      if (!request.disks().empty()) libvirt::define(to, print_xml(xml.first_child()));
-    });
+    connection_.call("defining a domain", request.definition().libvirt().uuid(),
+                     [=, host = settings_.host, allowed = allowed_for(request.saved())](
+                         virConnectPtr to) { settle_definition(to, request, host, allowed); });
   }
 
   std::string undefine(const std::string& uuid) override {

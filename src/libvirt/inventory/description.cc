@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/names.h"
 #include "base/units.h"
+#include "libvirt/checks/named_disks.h"
 #include "libvirt/storage/identity.h"
 
 namespace gangway::libvirt {
@@ -101,6 +102,10 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
     libvirt.set_obstacle(
         "a disk of it is served by its own host, and another host's server may have other data");
   }
+  for (const auto& disk : domain.select_nodes(kWrittenDisks))
+    libvirt.add_written_disks(disk.node().child("target").attribute("dev").value());
+  libvirt.set_has_own_state(!!domain.select_node(
+      "devices/tpm | os/nvram | os[@firmware='efi'][not(loader/@stateless='yes')]"));
   const pugi::xml_node labels = own_metadata(domain);
   libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
   if (libvirt.manager().empty()) libvirt.set_manager(first_sign(domain, kManagers));

@@ -248,8 +248,16 @@ class Host : public guest::DomainHost {
   void define(const proto::DefineDomain& request) override {
     const std::string& uuid = request.definition().libvirt().uuid();
     const proto::SavedDomain& saved = request.saved();
-    if (definitions().contains(uuid)) throw Error(Error::kConflict, "it is defined already");
-    libvirtd(machine_).define(uuid, {version_in(saved)});
+    const bool is_defined = definitions().contains(uuid);
+    if (!is_defined && !request.award().defines()) throw Error(Error::kConflict, "it is not here");
+    if (request.award().as_it_is()) return;
+    if (domains().at(uuid).has_disk && request.award().disks().empty())
+      throw Error(Error::kConflict, "run `gangway vm settle {} --on {} --disk vda=FILE`",
+                  request.definition().name(), machine_.name);
+    if (request.only_check()) return;
+    require(is_fenced(machine_, uuid), "{} is settled without a move file", uuid);
+    if (request.award().defines())
+      libvirtd(machine_).define(uuid, {version_in(saved), saved.autostart()});
   }
   std::string undefine(const std::string& uuid) override {
     answering(machine_).unsynced.erase(uuid);

@@ -14,6 +14,7 @@ struct Domain {
 
   std::string name;
   bool managed = false;
+  bool has_disk = false;  // that it writes to
   Wish wish = Wish::kRunning;
   struct Definition {
     int version = 0;

@@ -1,0 +1,79 @@
+#include "control/inventory/holders.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr std::array kKinds{&Holders::running, &Holders::startable, &Holders::just_left,
+                            &Holders::silent, &Holders::off};
+
+Names fleet_of(const ClusterView& cluster) {
+  Names hosts;
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    if (cluster.records.may_run_domains(host)) hosts.insert(host);
+  }
+  for (const auto& [host, entry] : cluster.ledger.hosts.unreadable()) hosts.insert(host);
+  return hosts;
+}
+
+void add(Holders& holders, const std::string& host, const Listing& listing,
+         const std::string& uuid) {
+  const proto::Inventory::Fence* fence = fence_of(listing, uuid);
+  if (listing.domains.contains(uuid) && (fence == nullptr || fence->runs()))
+    (listing.has_process_of(uuid) ? holders.running : holders.startable).insert(host);
+}
+
+}  // namespace
+
+Names Holders::all() const {
+  Names hosts;
+  for (const auto kind : kKinds) hosts.insert((this->*kind).begin(), (this->*kind).end());
+  return hosts;
+}
+
+Holders Holders::without(const Names& hosts) const {
+  Holders rest = *this;
+  for (const auto kind : kKinds) {
+    for (const std::string& host : hosts) (rest.*kind).erase(host);
+  }
+  return rest;
+}
+
+const proto::Inventory::Fence* fence_of(const Listing& listing, const std::string& uuid) {
+  const auto found = std::ranges::find(listing.fences, uuid, &proto::Inventory::Fence::uuid);
+  return found != listing.fences.end() ? &*found : nullptr;
+}
+
+Task<Survey> survey_fleet(ClusterView& cluster) { return survey_hosts(cluster, fleet_of(cluster)); }
+
+Holders holders_of(const std::string& uuid, const Survey& survey) {
+  Holders holders;
+  for (const auto& [host, answer] : survey.answers) {
+    if (!answer.listing) {
+      (answer.kind == HostAnswer::kOff ? holders.off : holders.silent).insert(host);
+      continue;
+    }
+    add(holders, host, *answer.listing, uuid);
+    const auto left = answer.listing->left_at.find(uuid);
+    if (left != answer.listing->left_at.end() && left->second >= survey.began)
+      holders.just_left.insert(host);
+  }
+  return holders;
+}
+
+Holders LastSeen::holders_of(const std::string& uuid) {
+  const Inventory& inventory = cluster_.inventory;
+  if (!unheard_) {
+    unheard_.emplace();
+    for (const std::string& host : fleet_of(cluster_)) {
+      if (cluster_.racks.live(host) && inventory.error(host).empty()) continue;
+      (cluster_.fencing.is_known_off(host) ? unheard_->off : unheard_->silent).insert(host);
+    }
+  }
+  Holders holders = *unheard_;
+  for (const std::string& host : inventory.hosts_with(uuid)) {
+    if (!inventory.is_outdated_about(host, uuid)) add(holders, host, inventory.listing(host), uuid);
+  }
+  return holders;
+}
+
+}  // namespace gangway::control

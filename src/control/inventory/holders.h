@@ -1,0 +1,41 @@
+// Who else has a domain? Loop only.
+#pragma once
+
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+
+// A host that has the domain only behind a move file, and does not run it, is in none of these.
+struct Holders {
+  Names running;    // or others have paused it, or are starting it
+  Names startable;  // it is shut off there
+  // Hosts answer at different times, so a domain that is being migrated may be in no list. These
+  // have had it since the first was asked.
+  Names just_left;
+  Names silent;  // also those whose answer has failed
+  Names off;     // they keep their definitions, and may start them when they return
+
+  Names all() const;
+  Holders without(const Names& hosts) const;
+};
+
+const proto::Inventory::Fence* fence_of(const Listing& listing,
+                                        const std::string& uuid);  // or null
+
+// Asks every host that may have a domain.
+Task<Survey> survey_fleet(ClusterView& cluster);
+Holders holders_of(const std::string& uuid, const Survey& survey);
+
+// The same by the cached lists. That is only for advice, and for a reason to wait.
+class LastSeen {
+ public:
+  explicit LastSeen(const ClusterView& cluster)
+      : cluster_(cluster) {}  // it must not outlast a step
+  Holders holders_of(const std::string& uuid);
+
+ private:
+  const ClusterView& cluster_;
+  std::optional<Holders> unheard_;
+};
+
+}  // namespace gangway::control

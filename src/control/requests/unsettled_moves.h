@@ -1,0 +1,29 @@
+// Finds what `gangway vm settle` may decide about a domain. Loop only.
+#pragma once
+
+#include "control/inventory/holders.h"
+
+namespace gangway::control {
+
+struct UnsettledMove {
+  enum Kind {
+    kUncommitted,  // `record` is as if the domain had been returned to its source
+    kUnknown,      // a host has its file, and the store has no verdict for that host
+    kDecided,
+  };
+  Kind kind;
+  proto::MoveRecord record;
+  etcd::Revision revision;  // of the guest's record if kUncommitted, and otherwise of the move's
+};
+
+// The domain that an administrator means by that name. Throws if there is none, or are several.
+std::string uuid_to_settle(const ClusterView& cluster, const std::string& name);
+
+// By UUID: the moves whose keeper an administrator may name. A verdict is among them only while
+// ledger::is_keeper_fenced().
+std::map<std::string, std::vector<UnsettledMove>> find_unsettled(const ClusterView& cluster,
+                                                                 const Survey& survey);
+
+const proto::MoveRecord* last_move_of(const ledger::Ledger& ledger, const std::string& uuid);
+
+}  // namespace gangway::control

@@ -1,0 +1,156 @@
+#include "libvirt/checks/named_disks.h"
+
+#include "libvirt/checks/neighbours.h"
+#include "libvirt/storage/open_disks.h"
+#include "libvirt/storage/qcow2.h"
+
+namespace gangway::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Image {
+  Path file;
+  std::string format;  // empty if the administrator has not given it
+};
+
+Image parse_image(const std::string& named) {
+  for (const std::string format : {"raw", "qcow2"}) {
+    if (named.starts_with(format + ":/")) return {named.substr(format.size() + 1), format};
+  }
+  return {named, ""};
+}
+
+std::string target_of(pugi::xml_node disk) { return disk.child("target").attribute("dev").value(); }
+
+std::string file_of(virConnectPtr connection, pugi::xml_node disk) {
+  const Path path = path_of_layer(connection, disk);
+  return path.empty() ? disk.child("source").attribute("name").value() : path.string();
+}
+
+void require_image(const std::string& target, const Path& file) {
+  std::error_code ignored;
+  if (file.is_absolute() &&
+      (fs::is_regular_file(file, ignored) || fs::is_block_file(file, ignored)))
+    return;
+  throw Error(Error::kInvalid, "--disk {}: {:.200} is not the full path of an image here", target,
+              file.string());
+}
+
+void point_at(pugi::xml_node layer, const Path& file) {
+  const bool is_block = fs::is_block_file(file);
+  layer.remove_attribute("type");
+  layer.prepend_attribute("type") = is_block ? "block" : "file";
+  layer.remove_child("source");
+  layer.append_child("source").append_attribute(is_block ? "dev" : "file") = file.c_str();
+}
+
+// Names every layer down to the disk as it was, so that libvirt asks no header for their formats.
+void stack_on(pugi::xml_node disk, pugi::xml_node was, std::span<const Path> between) {
+  disk.remove_child("encryption");
+  pugi::xml_node layer = disk.append_child("backingStore");
+  for (const Path& file : between) {
+    point_at(layer, file);
+    layer.append_child("format").append_attribute("type") = "qcow2";
+    layer = layer.append_child("backingStore");
+  }
+  layer.append_copy(was.attribute("type"));
+  layer.append_child("format").append_attribute("type") =
+      was.child("driver").attribute("type").as_string("raw");
+  layer.append_copy(was.child("source")).append_copy(was.child("encryption"));
+  layer.append_copy(was.child("backingStore"));
+}
+
+void check_may_use(std::span<const Path> layers, Neighbours& neighbours, const Allowed& allowed) {
+  const auto check_one = [&](const Path& file, bool writes) {
+    const std::string path = file.string();
+    if (const auto why = why_forbidden((writes ? "write " : "read ") + path, allowed); !why.empty())
+      throw Error(Error::kInvalid, "this host {}", why);
+    if (const auto why = neighbours.why_taken((writes ? "write " : "base ") + path, allowed);
+        !why.empty())
+      throw Error(Error::kInvalid, "{}", why);
+  };
+  for (const Path& layer : layers) check_one(layer, &layer == layers.data());
+}
+
+void set_image(pugi::xml_node disk, const Path& old, const Image& image, Neighbours& neighbours,
+               const Allowed& allowed) {
+  const std::string target = target_of(disk);
+  require_image(target, image.file);
+  const bool is_qcow2 = image.format != "raw" && read_qcow2_header(image.file);
+  if (image.format == "qcow2" && !is_qcow2)
+    throw Error(Error::kInvalid, "--disk {}: that file is no qcow2 image", target);
+  std::vector<Path> layers = is_qcow2 ? chain_of(image.file) : std::vector{image.file};
+  const auto is_old = [&](const Path& file) {
+    return file_id(old) && file_id(file) == file_id(old);
+  };
+  const auto base = std::find_if(layers.begin() + 1, layers.end(), is_old);
+  const bool is_overlay = base != layers.end();
+  layers.erase(base, layers.end());
+  // A header is believed only if it leads to no other data than the guest's own.
+  const bool is_like_old = layers.size() == 1 && disk.select_node("driver[@type='qcow2']");
+  if (is_qcow2 && image.format.empty() && !is_overlay && !is_like_old) {
+    throw Error(Error::kInvalid,
+                "--disk {0}: that file has a qcow2 header, which a guest can also write to a raw "
+                "disk. Give its format, as in {0}=raw:FILE or {0}=qcow2:FILE",
+                target);
+  }
+  const auto has_data_file = [](const Path& file) {
+    return !header_of(file).value_or(Qcow2Header()).data_file.empty();
+  };
+  if ((!is_overlay && disk.select_node(".//encryption")) ||
+      (is_qcow2 && std::ranges::any_of(layers, has_data_file))) {
+    throw Error(
+        Error::kInvalid,
+        "--disk {}: it has encryption or a data file, which a path does not describe. First "
+        "give the domain that disk on this host, with `virsh define` or `virsh edit`",
+        target);
+  }
+  check_may_use(layers, neighbours, allowed);
+
+  pugi::xml_document copy;
+  const pugi::xml_node was = copy.append_copy(disk);
+  for (const char* part : {"backingStore", "auth"}) disk.remove_child(part);
+  point_at(disk, image.file);
+  for (const pugi::xml_node label : was.child("source").children("seclabel"))
+    disk.child("source").append_copy(label);
+  disk.child("driver").attribute("type") = is_qcow2 ? "qcow2" : "raw";
+  if (is_overlay) stack_on(disk, was, std::span(layers).subspan(1));
+}
+
+}  // namespace
+
+DiskFiles written_disks_of(virConnectPtr connection, pugi::xml_node domain) {
+  DiskFiles files;
+  for (const auto& found : domain.select_nodes(kWrittenDisks))
+    files[target_of(found.node())] = file_of(connection, found.node());
+  return files;
+}
+
+void set_disks(virConnectPtr connection, pugi::xml_node domain, const DiskFiles& named,
+               const Allowed& allowed) {
+  const DiskFiles own = written_disks_of(connection, domain);
+  std::set<FileId> taken;
+  for (const auto& [target, file] : named) {
+    if (!own.contains(target)) throw Error(Error::kInvalid, "it writes to no disk {:.30}", target);
+    if (const auto id = file_id(parse_image(file).file);
+        id && !taken.insert(*id).second && named != own)
+      throw Error(Error::kInvalid, "{:.200} is named for two disks", file);
+  }
+  Neighbours neighbours(connection, domain.child_value("uuid"));
+  for (const auto& found : domain.select_nodes(kWrittenDisks)) {
+    const std::string target = target_of(found.node());
+    if (!named.contains(target)) continue;
+    const Image image = parse_image(named.at(target));
+    const Path old = own.at(target);
+    const std::string format = found.node().child("driver").attribute("type").as_string("raw");
+    const bool is_same = image.file == old || (file_id(old) && file_id(image.file) == file_id(old));
+    if (!is_same || (!image.format.empty() && image.format != format)) {
+      set_image(found.node(), old, image, neighbours, allowed);
+    } else if (old.is_absolute() && !found.node().select_node("source/@protocol")) {
+      require_image(target, old);
+    }
+  }
+}
+
+}  // namespace gangway::libvirt

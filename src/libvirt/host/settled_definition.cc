@@ -1,0 +1,134 @@
+#include "libvirt/host/settled_definition.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/chrono.h>
+
+#include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/left_state.h"
+#include "libvirt/checks/named_disks.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/connection/xml.h"
+#include "libvirt/inventory/checkpoints.h"
+#include "libvirt/inventory/definitions.h"
+#include "libvirt/inventory/description.h"
+#include "libvirt/migration/autostart.h"
+
+namespace gangway::libvirt {
+namespace {
+
+struct Settling {
+  void name_disks(pugi::xml_node domain) const;
+  void keep_as_it_is(const DomainHandle& own) const;
+  void change_own(const DomainHandle& own) const;
+  void define_saved() const;
+
+  virConnectPtr connection;
+  const proto::DefineDomain& request;
+  const std::string& host;
+  const Allowed& allowed;
+  const std::string& guest = request.definition().name();
+  const std::string& uuid = request.definition().libvirt().uuid();
+};
+
+void Settling::name_disks(pugi::xml_node domain) const {
+  DiskFiles named(request.award().disks().begin(), request.award().disks().end());
+  const DiskFiles own = written_disks_of(connection, domain);
+  set_disks(connection, domain, named, {allowed.begin(), allowed.end()});
+  if (named.size() == own.size()) return;
+  // This host's definition may be much older than the saved one.
+  DiskFiles saved;
+  if (request.has_saved())
+    saved =
+        written_disks_of(connection, parse_foreign_xml(unpack_xml(request.saved())).first_child());
+  std::string options;
+  for (const auto& [target, file] : own) {
+    named.try_emplace(target, saved.contains(target) ? saved[target] : file);
+    options += fmt::format(" --disk {}='{}'", target,
+                           absl::StrReplaceAll(named[target], {{"'", "'\\''"}}));
+  }
+  const int64_t at = request.saved().saved_unix_ms();
+  throw Error(
+      Error::kConflict,
+      "its definition may be out of date: it is from its move{}, and Gangway cannot know of "
+      "a snapshot, commit or copy since. If there was none, run `gangway vm settle {} --on "
+      "{}{}`. Otherwise name the files that the guest wrote last",
+      at == 0 ? "" : fmt::format(" at {:%F %T} UTC", fmt::gmtime(at / 1000)), guest, host, options);
+}
+
+// The other hosts are about to undefine the domain, so this one must have all that they have.
+void Settling::keep_as_it_is(const DomainHandle& own) const {
+  if (!own || is_placeholder(virDomainGetName(own.get())))
+    throw Error(Error::kConflict, "{} no longer has it; settle it again", host);
+  refuse_if_arriving(own);
+  if (request.saved().persistent() && !is_defined(own)) {
+    throw Error(Error::kConflict,
+                "it has no definition on {}; first give it one with `virsh define`", host);
+  }
+  if (!request.only_check()) set_autostart(own, has_autostart(own));  // which syncs
+}
+
+void Settling::change_own(const DomainHandle& own) const {
+  const pugi::xml_document xml =
+      parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
+  name_disks(xml.first_child());
+  if (!request.only_check()) define(connection, print_xml(xml.first_child()));
+}
+
+void Settling::define_saved() const {
+  if (!request.has_saved())
+    throw Error(Error::kConflict, "{} no longer has it; settle it again", host);
+  const bool is_foreign = request.saved().author() != host;
+  const pugi::xml_document xml = parse_foreign_xml(unpack_xml(request.saved()));
+  const proto::LibvirtDomain domain = read_definition(xml.child("domain")).libvirt();
+  // Only the handover brings these to another host. libvirt would make new ones without a word, and
+  // the guest would lack the keys to its disks.
+  if (domain.has_own_state()) {
+    throw Error(Error::kConflict,
+                "{0} has a TPM or firmware variables, and no move has brought their state to {1}. "
+                "Wait for the host that has it. Or, if {1} has that state or the guest can do "
+                "without, define it there from `gangway vm definition {0}`, and run `gangway vm "
+                "settle {0} --on {1}` before you start it",
+                guest, host);
+  }
+  const std::set<std::string> saved = accesses_of(connection, xml.child("domain"));
+  name_disks(xml.child("domain"));
+  Allowed vouched = allowed;  // its author has shown nothing about the files that were named
+  for (const std::string& access : accesses_of(connection, xml.child("domain"))) {
+    if (!saved.contains(access) && !access.starts_with("use "))
+      vouched.push_back(access.substr(access.find(' ') + 1));
+  }
+  if (is_foreign) checked_xml(connection, print_xml(xml.child("domain")), uuid, vouched);
+  const DomainHandle namesake(virDomainLookupByName(connection, domain.name().c_str()));
+  if (namesake && uuid_of(namesake.get()) != uuid)
+    throw Error(Error::kConflict, "{} has another domain of that name; `virsh domrename` that",
+                host);
+  if (request.only_check()) return;
+  remove_placeholder(connection, uuid);
+  if (is_foreign) set_left_state_aside(connection, xml.child("domain"), allowed);
+  define(connection, print_xml(xml.child("domain")));
+}
+
+}  // namespace
+
+void settle_definition(virConnectPtr connection, const proto::DefineDomain& request,
+                       const std::string& host, const Allowed& allowed) {
+  const Settling settling{connection, request, host, allowed};
+  const DomainHandle own = find_domain(connection, settling.uuid);
+  proto::LibvirtDomain here = request.definition().libvirt();
+  if (own) here.set_name(virDomainGetName(own.get()));
+  if (own && check(virDomainIsActive(own.get())) != 0 && !has_process(here)) {
+    throw Error(Error::kConflict,
+                "libvirt on {} lists it as active, but it has no QEMU; restart that libvirtd",
+                host);
+  }
+  if (request.award().as_it_is()) return settling.keep_as_it_is(own);
+  unpack_checkpoints(request.saved());  // so that bad ones refuse the request
+  own&& is_defined(own) && !is_placeholder(here.name()) ? settling.change_own(own)
+                                                        : settling.define_saved();
+  if (request.only_check() || !request.award().defines()) return;
+  const DomainHandle defined = get_domain(connection, settling.uuid);
+  add_checkpoints(defined, request.saved());
+  set_autostart(defined, request.saved().autostart());
+}
+
+}  // namespace gangway::libvirt

@@ -36,11 +36,11 @@ groups:
         annotations:
           summary: "{{ $labels.host }} runs guests that Gangway does not control. See its log."
       - alert: GangwayHostUnreachable
-        expr: gangway_host_up == 0 and gangway_host_guests > 0
+        expr: gangway_host_up == 0 and (gangway_host_guests > 0 or gangway_host_guests_unknown == 1)
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.host }} is unreachable and has guests. If it has lost power, run gangway host confirm-off."
+          summary: "{{ $labels.host }} is unreachable and may have guests. If it has lost power, run gangway host confirm-off."
       - alert: GangwayGuestsDown
         expr: gangway_guests{state=~"stopped|failed|paused"} > 0
         for: 2m

@@ -71,6 +71,8 @@ void add_host(Metrics& metrics, const HostStatus& host) {
   metrics.add("gangway_host_up", "Whether the host's rack leader can reach it.", host.live(),
               labels);
   metrics.add("gangway_host_guests", "Guests that the host owns.", host.guests(), labels);
+  metrics.add("gangway_host_guests_unknown", "Whether it may have domains that it has not listed.",
+              host.guests_unknown(), labels);
   metrics.add("gangway_host_memory_bytes", "Memory for guests.", host.memory_bytes(), labels);
   metrics.add("gangway_host_used_memory_bytes", "Memory held by guests and by moves to the host.",
               host.used_bytes(), labels);

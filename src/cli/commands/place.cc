@@ -73,8 +73,8 @@ void list_hosts(Invocation& invocation, const Options&) {
         {host.name(), host.rack(),
          fmt::format("{}{}{}", host.live() ? "live" : "silent", host.cordoned() ? ",cordoned" : "",
                      host.slow().empty() ? "" : ",slow-" + host.slow()),
-         std::to_string(host.guests()), format_bytes(host.memory_bytes()),
-         percent(host.used_bytes(), host.memory_bytes()),
+         host.guests_unknown() ? "?" : std::to_string(host.guests()),
+         format_bytes(host.memory_bytes()), percent(host.used_bytes(), host.memory_bytes()),
          host.disk_failed() ? "FAILED"
          : host.live()      ? format_bytes(host.disk_free_bytes())
                             : "-",

@@ -2,6 +2,7 @@
 
 #include <ranges>
 #include "control/doctor/group_rules.h"
+#include "control/inventory/hidden_domains.h"
 
 #include "control/nova/hooks.h"
 #include "control/reconciler.h"
@@ -181,7 +182,8 @@ class Checkup {
                      "Upgrade gangwayd there, and restart it.");
     }
     const bool is_asked_about = places_.contains(host) || places_.contains(records_.rack_of(host));
-    if (records_.may_be_switched_off(host) && !is_asked_about) {
+    if (records_.may_be_switched_off(host) && !may_hide_domains(cluster_, host) &&
+        !is_asked_about) {
       return warning("host", "it does not answer, but it is cordoned and has no guest",
                      "Switch it on and uncordon it when its maintenance is over.");
     }

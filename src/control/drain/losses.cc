@@ -50,6 +50,17 @@ std::string host_that_runs(const ClusterView& cluster, const std::string& name,
   return "";
 }
 
+bool went_down_after_commit(const ClusterView& cluster, const proto::MoveRecord& move) {
+  const proto::Verdict& verdict = move.domain();
+  const proto::LibvirtDomain& domain = verdict.definition().libvirt();
+  if (move.outcome() != proto::MoveRecord::COMMITTED || verdict.boot_id().empty() ||
+      domain.is_shut_off() ||
+      cluster.fencing.evidence(move.destination(), verdict.boot_id()).empty())
+    return false;
+  const std::string host = host_that_runs(cluster, move.guest(), domain.uuid());
+  return host.empty() || host == move.destination();  // otherwise it may have left in time
+}
+
 std::vector<Domain> leaving_domains(const DrainState& state, const std::string& host) {
   const Records& records = state.cluster.records;
   std::vector<Domain> domains;
@@ -173,8 +184,11 @@ void Losses::add_to(api::Drain& progress) const {
   }
   for (const std::string& name : cluster.records.moves_of(state_.id())) {
     const proto::MoveRecord& move = *cluster.ledger.moves.find(name);
+    const std::string& uuid = move.domain().definition().libvirt().uuid();
+    if (went_down_after_commit(cluster, move))
+      add(move.guest(), uuid, move.destination(), "it went down with " + move.destination());
     if (move.handed_over_unix_ms() == 0 || !move.domain().is_shut_off()) continue;
-    add(move.guest(), move.domain().definition().libvirt().uuid(), move.destination(),
+    add(move.guest(), uuid, move.destination(),
         fmt::format("it went down in its move to {}; see `gangway events`", move.destination()));
   }
 }

@@ -7,9 +7,9 @@ namespace gangway::control {
 
 class DrainState;
 
-// Finds the domains that go down during a drain, with one of its hosts or in their moves. A host
-// that has lost its domains is as empty as one that they have left, so nothing else tells the two
-// apart. See proto/roster.proto. Loop only.
+// Finds the domains that go down during a drain, with a host at either end or in their moves. A
+// host that has lost its domains is as empty as one that they have left, so nothing else tells the
+// two apart. See proto/roster.proto. Loop only.
 class Losses {
  public:
   explicit Losses(DrainState& state) : state_(state) {}

@@ -3,6 +3,7 @@
 #include "base/pool.h"
 #include "control/drain/destinations.h"
 #include "control/drain/routes.h"
+#include "control/inventory/hidden_domains.h"
 #include "control/nova/limits.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
@@ -164,7 +165,11 @@ class Planner {
     mover.is_mirrored = !definition.has_libvirt();
     mover.vcpus = definition.vcpus();
     mover.needs_own_rack = cluster_.wants_separate_racks(definition.group());
-    const Names& closed = closed_racks_.emplace_back(cluster_.racks_closed_to(definition));
+    Names& closed = closed_racks_.emplace_back(cluster_.racks_closed_to(definition));
+    if (mover.needs_own_rack) {
+      if (!unlisted_racks_) unlisted_racks_ = racks_that_may_hide_domains(cluster_);
+      closed.insert(unlisted_racks_->begin(), unlisted_racks_->end());
+    }
     for (const std::string& rack : closed) {
       for (const auto& host : cluster_.records.hosts_in(rack))
         mover.avoid.push_back(to_.hosts.find(host));
@@ -237,8 +242,11 @@ class Planner {
                       drain_.gang().copies()));
     } else if (crowded_by_group) {
       step.move.set_refused(
-          fmt::format("every host with room for it {}has a guest of its group, {}",
-                      mover.needs_own_rack ? "or its rack " : "", to_.groups.name(mover.group)));
+          fmt::format("every host with room for it {}has a guest of its group, {}{}",
+                      mover.needs_own_rack ? "or its rack " : "", to_.groups.name(mover.group),
+                      mover.needs_own_rack && !unlisted_racks_->empty()
+                          ? ", or may have one on a host that has not listed its domains"
+                          : ""));
     } else {
       step.move.set_refused(fmt::format("no permitted host {}has {} of {} left for it",
                                         fit.unable.empty() ? "" : "that could run it ",
@@ -281,7 +289,8 @@ class Planner {
   std::map<std::tuple<std::string, std::optional<NeedAnswers::Key>, bool>, Fit> fits_;
   const Fit fits_anywhere_{};
   std::vector<const Fit*> fit_of_mover_;
-  std::vector<Names> closed_racks_;  // by mover: those that others of its group have or get
+  std::vector<Names> closed_racks_;      // by mover: those that others of its group have or get
+  std::optional<Names> unlisted_racks_;  // any group may have a guest there
   uint32_t unsurveyed_ = 0;
 };
 

@@ -63,6 +63,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_slow(cluster.racks.slow_resource(host_name));
     host.set_cordoned(records.cordoned(host_name));
     host.set_guests(records.load(host_name).guests);
+    host.set_guests_unknown(may_hide_domains(cluster, host_name));
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);

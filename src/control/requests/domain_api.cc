@@ -92,7 +92,7 @@ Task<proto::SavedDomain> DomainApi::saved(std::string name) {
   const auto reconciler = co_await coordinator_.informed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   const proto::GuestDefinition domain = domain_named(cluster, name);
-  if (!domain.has_libvirt()) co_return co_await saved_definition_named(cluster.ledger, name);
+  if (!domain.has_libvirt()) co_return co_await saved_definition_named(cluster, name);
   co_return co_await saved_definition_of(cluster.ledger, domain);
 }
 

@@ -44,8 +44,24 @@ Task<Names> namesakes(etcd::Client& etcd, std::string name) {
   co_return names;
 }
 
-bool has_element(const proto::SavedDomain& saved, std::string_view element, std::string_view text) {
-  return xml_of(saved).find(fmt::format("<{0}>{1}</{0}>", element, text)) != std::string::npos;
+std::string text_of(const proto::SavedDomain& saved, std::string_view element) {
+  const std::string xml = xml_of(saved), tag = fmt::format("<{}>", element);
+  const size_t at = xml.find(tag), begin = at + tag.size();
+  return at == xml.npos ? "" : xml.substr(begin, xml.find('<', begin) - begin);
+}
+
+// The saved domain's unique name and its present one, if it has given up `name`.
+std::optional<std::string> if_renamed(const ClusterView& cluster, const proto::SavedDomain& saved,
+                                      const std::string& name) {
+  proto::LibvirtDomain domain;
+  domain.set_name(text_of(saved, "name"));
+  domain.set_uuid(text_of(saved, "uuid"));
+  if (domain.name() != name) return std::nullopt;  // it was asked for by its unique name
+  for (const std::string& host : cluster.inventory.hosts_with(domain.uuid())) {
+    const std::string& present = cluster.inventory.listing(host).domains.at(domain.uuid()).name;
+    if (present != name) return fmt::format("{} (now {})", ledger::unique_name(domain), present);
+  }
+  return std::nullopt;
 }
 
 Error none_is_saved(const std::string& name, const Names& others) {
@@ -74,18 +90,19 @@ Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger,
   const Names names{domain.name(), plain};
   for (const std::string& name : names) {
     const auto saved = co_await read(ledger, name);
-    if (saved && has_element(*saved, "uuid", domain.libvirt().uuid())) co_return *saved;
+    if (saved && text_of(*saved, "uuid") == domain.libvirt().uuid()) co_return *saved;
   }
   const Names others = co_await namesakes(ledger.etcd, plain);
   throw none_is_saved(domain.name(), others);
 }
 
-Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::string name) {
+Task<proto::SavedDomain> saved_definition_named(ClusterView& cluster, std::string name) {
+  ledger::Ledger& ledger = cluster.ledger;
   Names found;
   std::optional<proto::SavedDomain> only = co_await read(ledger, name);
   for (const std::string& each : co_await namesakes(ledger.etcd, name)) {
     const auto saved = co_await read(ledger, each);
-    if (!saved || !has_element(*saved, "name", name)) continue;  // a long name has been cut
+    if (!saved || text_of(*saved, "name") != name) continue;  // a long name has been cut
     found.insert(each);
     only = saved;
   }
@@ -94,6 +111,7 @@ Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::str
                 listed(found));
   }
   if (!only) throw none_is_saved(name, {});
+  if (const auto renamed = if_renamed(cluster, *only, name)) throw none_is_saved(name, {*renamed});
   co_return *only;
 }
 

@@ -5,15 +5,16 @@
 // Each is stored under its domain's ledger::unique_name(), since a plain name may pass to another
 // domain. Protocols 5 and 6 stored them under plain names, and only the XML says whose those are.
 
-#include "control/records.h"
+#include "control/cluster_view.h"
 #include "proto/domains.pb.h"
 
 namespace gangway::control {
 
 // Both throw Error::kNotFound if there is none.
 Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger, proto::GuestDefinition domain);
-// For a name that no known domain has. Throws Error::kConflict if several have had it.
-Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::string name);
+// For a name that no known domain has. Throws Error::kConflict if several have had it. A domain
+// that a host lists under another name now does not answer to its old one.
+Task<proto::SavedDomain> saved_definition_named(ClusterView& cluster, std::string name);
 
 std::string xml_of(const proto::SavedDomain& saved);  // throws Error::kCorrupt
 

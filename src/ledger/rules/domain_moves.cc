@@ -182,6 +182,7 @@ Effect with_verdict(Effect effect) {
   if (guest.owner() != effect.move->source() || guest.has_move()) verdict.clear_source_is_fenced();
   *verdict.mutable_definition() = definition_for_verdict(guest);
   verdict.set_keeper(guest.owner());
+  verdict.set_boot_id(guest.boot_id());
   verdict.set_is_shut_off(guest.state() != GuestRecord::RUNNING);
   verdict.add_unsettled(effect.move->source());
   verdict.add_unsettled(effect.move->destination());

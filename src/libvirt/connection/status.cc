@@ -38,6 +38,14 @@ pugi::xml_document read_state_and_job(const std::string& name) try {
   return {};  // it is not active
 }
 
+std::optional<pid_t> locker_of(const Path& path) {
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (!file || ::fcntl(file.descriptor(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
+    return std::nullopt;
+  return lock.l_pid;
+}
+
 }  // namespace
 
 pugi::xml_document read_status(const std::string& name) {
@@ -79,15 +87,17 @@ bool awaits_finish(const std::string& name) {
 std::optional<pid_t> find_libvirtd() {
   for (const Path& path : {Path(kStateDirectory) / "driver.pid", Path("/run/virtqemud.pid"),
                            Path("/run/libvirtd.pid")}) {
-    const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-    if (!file || ::fcntl(file.descriptor(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
-      continue;
+    const std::optional<pid_t> pid = locker_of(path);
+    if (!pid) continue;
     std::string program;
-    std::ifstream(fmt::format("/proc/{}/comm", lock.l_pid)) >> program;
-    if (program == "libvirtd" || program == "virtqemud") return lock.l_pid;
+    std::ifstream(fmt::format("/proc/{}/comm", *pid)) >> program;
+    if (program == "libvirtd" || program == "virtqemud") return pid;
   }
   return std::nullopt;
+}
+
+bool is_libvirtd_down() {
+  return !locker_of(Path(kStateDirectory) / "driver.pid") && !find_libvirtd();
 }
 
 guest::Process find_process(const proto::LibvirtDomain& domain) {

@@ -28,6 +28,7 @@ bool is_arriving(const std::string& name);
 bool awaits_finish(const std::string& name);
 
 std::optional<pid_t> find_libvirtd();
+bool is_libvirtd_down();  // false also for one whose process cannot be seen from here
 guest::Process find_process(const proto::LibvirtDomain& domain);  // its QEMU; it throws Error
 bool has_process(const proto::LibvirtDomain& domain);
 

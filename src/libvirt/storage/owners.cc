@@ -11,6 +11,7 @@
 #include <sstream>
 #include <thread>
 
+#include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 
@@ -21,6 +22,8 @@ namespace {
 // If it cannot get one within 10 s, it changes none.
 constexpr off_t kLockedByte = 1;
 constexpr Duration kStorageTimeout = 2s;
+constexpr Duration kLongestOutage = 20s;  // a libvirtd that is only restarted is back by then
+constexpr Duration kPollInterval = 10ms;  // one that starts takes longer to reach its domains
 
 struct OwnedFile {
   Path path;
@@ -185,12 +188,23 @@ void OwnerLock::lock(Duration how_long) {
   }
   locker_ = std::make_shared<Locker>();
   std::thread([locker = locker_, old, list = read_file(list_), how_long] {
-    const std::vector<File> files = lock_and_put_back(list);
+    std::vector<File> files = lock_and_put_back(list);
     if (old) old->release();
     std::unique_lock lock(locker->mutex);
     locker->has_locked = true;
     locker->changed.notify_all();
-    locker->changed.wait_for(lock, how_long, [&] { return !locker->is_wanted; });
+    const Time began = now();
+    for (Time last_up = began; now() - began < how_long;) {
+      if (locker->changed.wait_for(lock, kPollInterval, [&] { return !locker->is_wanted; })) break;
+      lock.unlock();
+      const bool has_let_go = now() - last_up > kLongestOutage;
+      if (has_let_go) files.clear();
+      if (!is_libvirtd_down()) {
+        if (has_let_go) files = lock_and_put_back(list);
+        last_up = now();
+      }
+      lock.lock();
+    }
   }).detach();
   std::unique_lock lock(locker_->mutex);
   locker_->changed.wait_for(lock, kStorageTimeout, [&] { return locker_->has_locked; });

@@ -49,6 +49,8 @@ class OwnerLock {
 
   // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
   // It puts back any that has changed. It waits only briefly for storage that does not answer.
+  // The lock also keeps the guest from being started at its new host. So it lapses for as long as
+  // this host's libvirtd stays down, since that changes no owner meanwhile.
   void lock(Duration how_long);
   void unlock();
 

@@ -115,10 +115,21 @@ Task<> Inventory::list() {
   const Semaphore::Permit permit = co_await listing_.acquire();
   silent_since_ = std::min(silent_since_, now());
   std::map<std::string, std::pair<DomainHost::Listed, DomainHost::Stamp>> found;
+  std::vector<std::pair<proto::MoveFile, Path>> arrivals;
+  for (const auto& [uuid, file] : files_.all()) {
+    if (!claimed_.contains(uuid) && file.move() != 0 && file.instance() == file.move())
+      arrivals.emplace_back(file, guests_.directory_of(InstanceId{file.instance()}));
+  }
+  std::set<MoveId> never_ran;
   co_await libvirt_.run([&](DomainHost& host) {
     for (const DomainHost::Listed& each : host.list())
       found[each.uuid] = {each, host.stamp_of(names_of(each))};
+    for (const auto& [file, directory] : arrivals) {
+      if (host.state_of(file.guest().libvirt(), directory).never_ran)
+        never_ran.insert(MoveId{file.move()});
+    }
   });
+  never_ran_ = std::move(never_ran);
   silent_since_ = Time::max();
   for (const auto& [uuid, entry] : entries_) seen_at_[uuid] = now();
   std::erase_if(seen_at_, [](const auto& seen) { return now() > seen.second + kDepartureMemory; });
@@ -246,6 +257,7 @@ proto::Inventory Inventory::current() const {
     const auto instance = guests_.domain(uuid);
     fence.set_runs(motion == Motion::kRuns ||
                    (motion > Motion::kRuns && instance && !instance->vmm().is_held()));
+    fence.set_never_ran(never_ran_.contains(MoveId{file.move()}));
     if (const auto doubt = doubts_.find(MoveId{file.move()}); doubt != doubts_.end())
       fence.set_doubt(doubt->second);
   }

@@ -366,7 +366,6 @@ Task<> Settler::release(bool start) {
                                    file_.destination()));
   }
   co_await parts_.files.remove(domain_.uuid());
-  parts_.disks_confirmed.erase(move_);
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {
     spdlog::info("starting it, as libvirt would have at boot: guest={}", name_);

@@ -100,7 +100,7 @@ Task<> recover_lost_domains(ClusterView& cluster) {
     return !step.hosts_against(seen.holders_of(step.uuid)).empty();
   });
   if (steps.empty() || !may_decide(cluster)) co_return;
-  const Survey survey = co_await survey_fleet(cluster);
+  const HostSurvey survey = co_await survey_fleet(cluster);
   for (Step& step : steps) {
     if (!may_decide(cluster) || !step.hosts_against(holders_of(step.uuid, survey)).empty())
       continue;

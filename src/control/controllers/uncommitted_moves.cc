@@ -24,7 +24,6 @@ static_assert(kIdleTimeout + 2 * kAskInterval < StallClock::kLimit);
 }  // namespace
 
 void UncommittedMoves::step(const Changes& changes) {
-  if (cluster_.records.uncommitted().empty()) searches_.clear();
   for (const std::string& name : cluster_.records.uncommitted()) {
     if (changes.guests.contains(name) || !changes.hosts.empty()) queue_.add(name);
   }

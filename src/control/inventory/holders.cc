@@ -43,9 +43,11 @@ const proto::Inventory::Fence* fence_of(const Listing& listing, const std::strin
   return found != listing.fences.end() ? &*found : nullptr;
 }
 
-Task<Survey> survey_fleet(ClusterView& cluster) { return survey_hosts(cluster, fleet_of(cluster)); }
+Task<HostSurvey> survey_fleet(ClusterView& cluster) {
+  return survey_hosts(cluster, fleet_of(cluster));
+}
 
-Holders holders_of(const std::string& uuid, const Survey& survey) {
+Holders holders_of(const std::string& uuid, const HostSurvey& survey) {
   Holders holders;
   for (const auto& [host, answer] : survey.answers) {
     if (!answer.listing) {

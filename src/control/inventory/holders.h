@@ -23,8 +23,8 @@ const proto::Inventory::Fence* fence_of(const Listing& listing,
                                         const std::string& uuid);  // or null
 
 // Asks every host that may have a domain.
-Task<Survey> survey_fleet(ClusterView& cluster);
-Holders holders_of(const std::string& uuid, const Survey& survey);
+Task<HostSurvey> survey_fleet(ClusterView& cluster);
+Holders holders_of(const std::string& uuid, const HostSurvey& survey);
 
 // The same by the cached lists. That is only for advice, and for a reason to wait.
 class LastSeen {

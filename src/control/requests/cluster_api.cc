@@ -1,6 +1,7 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
+#include "control/inventory/hidden_domains.h"
 #include "control/requests/accepted_store.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"

@@ -52,6 +52,7 @@ bool is_tidying_up(const Records& records, const std::string& host, const std::s
 
 // One domain, as one survey shows it. The keeper has answered.
 struct Settlement {
+  bool holds_only_copy() const;
   bool has_latest_definition() const;
   void check_former_keepers() const;
   void check_no_rival() const;
@@ -60,7 +61,7 @@ struct Settlement {
 
   ClusterView& cluster;
   const api::SettleVm& request;
-  const Survey& survey;
+  const HostSurvey& survey;
   const Boots& boots;  // from before the survey
   const std::string uuid;
   const Moves moves;  // at least one
@@ -71,8 +72,19 @@ struct Settlement {
   proto::DefineDomain order{};
 };
 
+// Whether the keeper is a source that has paused the guest, which has not run anywhere since.
+bool Settlement::holds_only_copy() const {
+  const auto has_not_arrived = [&](const UnsettledMove& move) {
+    const std::optional<Listing>& there = survey.of(move.record.destination()).listing;
+    const auto *own = fence_of(listing, uuid), *other = there ? fence_of(*there, uuid) : nullptr;
+    return move.kind == kUnknown && move.record.source() == keeper && own != nullptr &&
+           other != nullptr && other->move() == own->move() && other->never_ran();
+  };
+  return listing.has_process_of(uuid) && std::ranges::any_of(moves, has_not_arrived);
+}
+
 bool Settlement::has_latest_definition() const {
-  if (holders.running.contains(keeper)) return true;
+  if (holders.running.contains(keeper) || holds_only_copy()) return true;
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
   const auto ran_there_last = [&](const UnsettledMove& move) {
     const proto::MoveRecord& record = move.record;
@@ -169,8 +181,9 @@ Task<> Settlement::write(std::string actor) {
     const bool only_waits = move.domain().wait().cause() == Wait::SEARCH &&
                             move.domain().keeper() == keeper && moves.size() == 1 &&
                             order.award().as_it_is();
-    const proto::MoveRecord next =
+    proto::MoveRecord next =
         only_waits ? ledger::cleared(move) : ledger::awarded(move, keeper, order.award());
+    if (holds_only_copy()) next.mutable_domain()->set_is_shut_off(false);
     if (kind == kUncommitted) {
       ledger.stage(verdicts, move.guest(), revision, {.remove = true, .move = next});
     } else {
@@ -233,7 +246,7 @@ Moves reopen_last_move(const ClusterView& cluster, const api::SettleVm& request,
 }
 
 // The only host that an administrator can mean, or empty.
-std::string plain_keeper(const Moves& moves, const std::string& uuid, const Survey& survey) {
+std::string plain_keeper(const Moves& moves, const std::string& uuid, const HostSurvey& survey) {
   const Names running = holders_of(uuid, survey).running;
   if (!running.empty()) return *running.begin();
   const proto::MoveRecord& move = moves[0].record;
@@ -256,7 +269,7 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
   require_trusted_store(cluster.ledger);
 
   Boots boots;
-  Survey survey;
+  HostSurvey survey;
   std::string uuid;
   for (const Time deadline = now() + kTidyingTimeout;; co_await sleep(kSurveyInterval)) {
     boots = boots_of(cluster.ledger);
@@ -306,7 +319,7 @@ Task<api::SettledVms> settle_unknown_moves(ClusterView& cluster, api::SettleAllV
                                            std::string actor) {
   require_trusted_store(cluster.ledger);
   const Boots boots = boots_of(cluster.ledger);
-  const Survey survey = co_await survey_fleet(cluster);
+  const HostSurvey survey = co_await survey_fleet(cluster);
   api::SettledVms reply;
   std::map<std::string, std::string> awaited;  // by UUID: the guest
   for (const auto& [uuid, moves] : find_unsettled(cluster, survey)) {

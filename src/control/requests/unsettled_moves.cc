@@ -78,7 +78,7 @@ std::string uuid_to_settle(const ClusterView& cluster, const std::string& name) 
 }
 
 std::map<std::string, std::vector<UnsettledMove>> find_unsettled(const ClusterView& cluster,
-                                                                 const Survey& survey) {
+                                                                 const HostSurvey& survey) {
   const ledger::Ledger& ledger = cluster.ledger;
   std::map<uint64_t, UnsettledMove> moves;
   for (const std::string& name : cluster.records.uncommitted()) {

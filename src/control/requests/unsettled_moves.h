@@ -22,7 +22,7 @@ std::string uuid_to_settle(const ClusterView& cluster, const std::string& name);
 // By UUID: the moves whose keeper an administrator may name. A verdict is among them only while
 // ledger::is_keeper_fenced().
 std::map<std::string, std::vector<UnsettledMove>> find_unsettled(const ClusterView& cluster,
-                                                                 const Survey& survey);
+                                                                 const HostSurvey& survey);
 
 const proto::MoveRecord* last_move_of(const ledger::Ledger& ledger, const std::string& uuid);
 

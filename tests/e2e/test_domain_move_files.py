@@ -5,7 +5,7 @@ import subprocess
 import libvirt
 import pytest
 from domains import Fleet
-from harness import BIN, etcdctl, needs_root, wait_for
+from harness import BIN, needs_root, wait_for
 from test_domain_arrivals import SOURCE, boots, drain_held, start
 from test_domain_owners import restart_libvirtd
 from test_domain_unsettled import abort_without_a_daemon, arrive_without_a_daemon
@@ -134,14 +134,14 @@ def test_a_lost_host_starts_no_domain_that_was_defined_elsewhere_meanwhile(lab, 
     wait_for(lambda: any(event["kind"] == "stranded" for event in lab.events("web")))
     (third,) = set(fleet.uris) - {SOURCE, destination}
     fleet.connection(third).defineXML(lab.gangway("vm", "definition", "web").stdout).create()
-    records = "/gangway/moves/" if moment == "paused" else "/gangway/guests/"
-    noted = bytes([6 << 3 | 2, len(third)]) + third.encode()  # Verdict.other_holder
-    wait_for(lambda: noted in etcdctl(lab, "get", "--prefix", records))
     lab.command("undo")
     fleet.wait_for_libvirtd(lost)
+    wait_for(lambda: f"since it runs on {third}" in lab.vms()["web"]["last_error"])
+    assert fleet.copy(lost, "web") == Copy("shut off", True, True) and lost in move_files(lab)
+    lab.gangway("vm", "settle", "web", "--on", lost, status=1)
+    lab.gangway("vm", "settle", "web", "--on", third)
     wait_for(lambda: not move_files(lab))
-    wait_for(lambda: any(f"{third} has it too" in event["text"] for event in lab.events("web")))
-    assert fleet.copy(lost, "web") == Copy("shut off", True, False)
+    assert fleet.copies("web") == {third: Copy("running", True, False)}
 
 
 def test_an_arrival_that_libvirt_refuses_leaves_no_placeholder(lab):

@@ -7,11 +7,11 @@ import subprocess
 
 import libvirt
 import pytest
-from domains import TPM, Fleet, disk
+from domains import TPM, Fleet, disk, xml
 from harness import needs_root, wait_for
 from test_domain_arrivals import SOURCE, drain_held, handed_over, start
 from test_domain_unsettled import abort_without_a_daemon, start_when_settled
-from virt import FENCED, move_files
+from virt import FENCED, Copy, move_files
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -141,12 +141,7 @@ def advice_in(text):
     return shlex.split(re.search("`gangway (vm settle [^`]* --disk .*?)`", text)[1])
 
 
-UNSEEN = pytest.param(
-    "snapshot elsewhere", marks=[pytest.mark.known_issue, pytest.mark.xfail(reason="no sign")]
-)
-
-
-@pytest.mark.parametrize("change", ["snapshots", "commit", "none", UNSEEN])
+@pytest.mark.parametrize("change", ["snapshots", "commit", "none", "snapshot elsewhere", "copy"])
 def test_a_returned_domain_starts_only_on_the_file_that_it_wrote_last(lab, change):
     fleet = Fleet(lab)
     make_image(lab, "base")
@@ -166,15 +161,22 @@ def test_a_returned_domain_starts_only_on_the_file_that_it_wrote_last(lab, chang
         wait_for(lambda: "ready='yes'" in there.XMLDesc())
         there.blockJobAbort("vda", libvirt.VIR_DOMAIN_BLOCK_JOB_ABORT_PIVOT)
         there.blockResize("vda", 2048)  # in place of a guest that writes
+    elif change == "copy":
+        copy = f"<disk><driver type='qcow2'/><source file='{lab.layout.guests}/copy'/></disk>"
+        there.blockCopy("vda", copy, flags=libvirt.VIR_DOMAIN_BLOCK_COPY_TRANSIENT_JOB)
+        wait_for(lambda: "ready='yes'" in there.XMLDesc())
+        there.blockJobAbort("vda", libvirt.VIR_DOMAIN_BLOCK_JOB_ABORT_PIVOT)
     last = written_file(there)
     fleet.cut_power(host)
     drain.wait(120)
-    if change in ("snapshots", "commit"):
-        wait_for(lambda: "--disk" in lab.vms().get("db", {}).get("last_error", ""))
-        with pytest.raises(libvirt.libvirtError, match=FENCED):
-            fleet.domain(SOURCE, "db").create()
-        assert "may be out of date" in refusal(lab, 1, "settle", "db", "--on", SOURCE)
+    wait_for(lambda: "may be out of date" in lab.vms().get("db", {}).get("last_error", ""))
+    with pytest.raises(libvirt.libvirtError, match=FENCED):
+        fleet.domain(SOURCE, "db").create()
+    assert "may be out of date" in refusal(lab, 1, "settle", "db", "--on", SOURCE)
+    if change == "none":
         lab.gangway(*advice_in(lab.vms()["db"]["last_error"]))
+    else:
+        lab.gangway("vm", "settle", "db", "--on", SOURCE, "--disk", f"vda={last}")
     assert written_file(start_when_settled(fleet.domain(SOURCE, "db"))) == last
 
 
@@ -194,5 +196,39 @@ def test_a_stranded_domain_with_an_overlay_is_defined_only_with_a_named_disk(lab
         refusal(lab, 2, *settle, "--disk", wrong)
     assert not fleet.connection("r02-h01").listAllDomains()
     assert "vm settle" in lab.vms()["db"]["last_error"]
-    lab.gangway(*(advice if overlay == "is wanted" else ["vm", *settle, "--disk", f"vda={base}"]))
+    lab.gangway(*(["vm", *settle, "--disk", f"vda={last}"] if overlay == "is wanted" else advice))
     assert written_file(start_when_settled(fleet.domain("r02-h01", "db"))) == last
+
+
+def test_a_named_disk_gets_no_format_from_a_header_that_a_guest_may_have_written(lab):
+    fleet = Fleet(lab)
+    others = make_image(lab, "others")
+    forged = make_image(lab, "copy.img", "others")
+    (own := lab.layout.guests / "db.img").write_bytes(bytes(1 << 20))
+    start(lab, fleet, "db", devices=disk(own))
+    end = strand(lab, fleet, "db")
+    fleet.connection(end).defineXML(xml("neighbour", devices=disk(others)))
+    settle = "settle", "db", "--on", end, "--disk"
+    assert "Give its format" in refusal(lab, 2, *settle, f"vda={forged}")
+    refusal(lab, 2, *settle, f"vda=raw:{others}")
+    assert not fleet.copy(end, "db")
+    lab.gangway("vm", *settle, f"vda=raw:{forged}")
+    text = start_when_settled(fleet.domain(end, "db")).XMLDesc()
+    assert str(forged) in text and "qcow2" not in text
+
+
+def test_a_destination_that_is_back_before_the_disks_are_named_can_keep_its_domain(lab):
+    fleet = Fleet(lab)
+    start_on(lab, fleet, make_image(lab, "db.qcow2"))
+    drain, _, host = handed_over(lab, "db")
+    wait_for(lambda: fleet.copy(host, "db").state == "running")
+    snapshot(fleet.domain(host, "db"), "nightly")
+    fleet.cut_power(host)
+    said = lambda: lab.vms().get("db", {}).get("last_error", "")
+    wait_for(lambda: "may be out of date" in said())
+    lab.command("undo")
+    fleet.wait_for_libvirtd(host)
+    wait_for(lambda: f"`gangway vm settle db --on {host}`" in said())
+    lab.gangway("vm", "settle", "db", "--on", host)
+    assert written_file(start_when_settled(fleet.domain(host, "db"))).endswith(".nightly")
+    assert fleet.wait_until_at_rest("db", Copy("running", True, True)) == host

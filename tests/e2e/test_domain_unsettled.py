@@ -134,7 +134,7 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     assert qemu_processes(lab, "web") == qemus
 
     assert all(event["kind"] != "doubled" for event in lab.events("web"))
-    lab.gangway("vm", "settle", "web", "--on", keeper)
+    lab.gangway("vm", "settle", *(["--all"] if outcome == "aborted" else ["web", "--on", keeper]))
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {keeper: Copy("running", True, True)}
     assert boots(lab, "web") == 1 and resumes_on(lab, "web", SOURCE) == before

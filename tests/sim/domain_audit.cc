@@ -17,7 +17,7 @@ void check_places() {
     std::vector<std::string> places;
     size_t definitions = 0;
     for (const Machine& machine : world().machines) {
-      if (!libvirtd(machine).definitions.contains(uuid)) continue;
+      if (!libvirtd(machine).keeps(uuid)) continue;
       ++definitions;
       const Qemu* qemu = active_on(machine, uuid);
       if ((qemu != nullptr && qemu->is_the_guest()) || !is_fenced(machine, uuid))
@@ -47,14 +47,26 @@ void check_write(const std::string& key, const std::string& before, const std::s
   MoveRecord was;
   MoveRecord move;
   if (!key.starts_with("/gangway/moves/") || after.empty() || !move.ParseFromString(after)) return;
-  if (!before.empty() && was.ParseFromString(before)) {
+  const bool was_decided = !before.empty() && was.ParseFromString(before);
+  if (const auto& award = move.domain().award(); award.id() != was.domain().award().id()) {
+    Domain& domain = domains().at(move.domain().definition().libvirt().uuid());
+    require(!domain.is_disk_in_doubt || !award.disks().empty() ||
+                move.domain().keeper() == move.destination(),
+            "{} is settled without its disk", domain.name);
+    domain.is_disk_in_doubt = false;
+    domain.is_returned = true;  // so only its administrator starts it
+    return;
+  }
+  if (was_decided) {
     return require(
         was.outcome() == move.outcome() && was.domain().keeper() == move.domain().keeper(),
         "promise 2: a move of {} has two outcomes", move.guest());
   }
   note("a move was " + MoveRecord::Outcome_Name(move.outcome()));
   if (move.domain().is_shut_off() && move.domain().keeper() == move.source()) {
-    domains().at(move.domain().definition().libvirt().uuid()).is_returned = true;
+    Domain& domain = domains().at(move.domain().definition().libvirt().uuid());
+    domain.is_returned = true;
+    domain.is_disk_in_doubt = domain.has_disk;
     note(machine_named(move.destination()).powered ? "a destination gave a domain back"
                                                    : "a domain returned from a host that was off");
   }
@@ -75,7 +87,7 @@ std::string what_is_wrong_with(const std::string& uuid, const Domain& domain) {
     const Qemu* qemu = active_on(machine, uuid);
     if (qemu != nullptr && qemu != domain.qemu) return "a QEMU too many on " + machine.name;
     const auto found = libvirtd(machine).definitions.find(uuid);
-    if (found == libvirtd(machine).definitions.end()) continue;
+    if (!libvirtd(machine).keeps(uuid)) continue;
     ++definitions;
     if (found->second.autostart != domain.definition.autostart) return "another autostart";
     if (found->second != domain.definition && !domain.may_lose_edit) return "another definition";

@@ -31,34 +31,6 @@ Machine& any_host() {
   return world().machines[kControlHosts + world().below(world().machines.size() - kControlHosts)];
 }
 
-void end_daemon(Machine& machine) {
-  kill_daemon(machine);
-  for (Qemu& qemu : qemus()) {
-    if (qemu.machine != &machine) continue;
-    if (qemu.arriving && world().one_in(2)) qemu.alive = false;
-    qemu.migrating &= qemu.hold.has_value();
-  }
-}
-
-void lose_power(Machine& machine) {
-  cut_power(machine);
-  for (auto& [uuid, domain] : domains()) {
-    const auto record = record_of_domain(uuid);
-    const bool is_winner = record && record->has_uncommitted() && record->owner() == machine.name;
-    // A handover may be on its way to the store.
-    const bool may_win =
-        record && record->move().destination() == machine.name && domain.qemu->hold;
-    domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
-    if (!record || !record->has_uncommitted()) continue;
-    const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
-    domain.may_lose_edit |=
-        is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
-  }
-  for (Qemu& qemu : qemus()) {
-    if (qemu.machine == &machine) qemu.alive = qemu.running = false;
-  }
-}
-
 void inflict(Machine& machine, uint64_t kind) {
   if (!machine.powered) return;
   constexpr std::array kNames{"kill", "kill", "power loss", "partition", "no libvirtd"};
@@ -142,23 +114,6 @@ void evacuate(Domain& domain, Qemu& from) {
   world().after(world().between(0s, 1s), nullptr, [&old] { inflict(old, 2); });
 }
 
-// The administrator tries each host that has the definition, whether or not the domain is up.
-void try_to_start(const std::string& uuid, Domain& domain) {
-  for (Machine& machine : world().machines) {
-    if (!machine.powered || libvirtd(machine).outages > 0) continue;
-    if (!libvirtd(machine).definitions.contains(uuid) || active_on(machine, uuid) != nullptr)
-      continue;
-    if (is_fenced(machine, uuid)) {
-      note("a move file refused a start");
-      continue;
-    }
-    spdlog::info("VIRSH: start {} on {}", uuid, machine.name);
-    domain.wish = Wish::kRunning;
-    run_domain(boot_domain(machine, uuid));
-    last_start = now();
-  }
-}
-
 // All else is done only to the copy that is the guest, and only where libvirt would allow it.
 void use_virsh(const std::string& uuid, Domain& domain) {
   try_to_start(uuid, domain);
@@ -197,14 +152,6 @@ void use_virsh_now_and_then(Duration pace) {
   auto& [uuid, domain] = *std::next(domains().begin(), world().below(domains().size()));
   use_virsh(uuid, domain);
   world().after(world().between(0s, pace), nullptr, [=] { use_virsh_now_and_then(pace); });
-}
-
-void await_calm() {
-  for (const Time deadline = now() + kMaxRecovery;; world().run_for(500ms)) {
-    const std::string wrong = unfinished_domain_business();
-    if (wrong.empty()) return;
-    require(now() < deadline, "no progress: {}", wrong);
-  }
 }
 
 void audit_safe(const std::string& rack, Time asked) {
@@ -254,6 +201,59 @@ void build_cluster() {
 }
 
 }  // namespace
+
+void end_daemon(Machine& machine) {
+  kill_daemon(machine);
+  for (Qemu& qemu : qemus()) {
+    if (qemu.machine != &machine) continue;
+    if (qemu.arriving && world().one_in(2)) qemu.alive = false;
+    qemu.migrating &= qemu.hold.has_value();
+  }
+}
+
+void lose_power(Machine& machine) {
+  cut_power(machine);
+  for (auto& [uuid, domain] : domains()) {
+    const auto record = record_of_domain(uuid);
+    const bool is_winner = record && record->has_uncommitted() && record->owner() == machine.name;
+    // A handover may be on its way to the store.
+    const bool may_win =
+        record && record->move().destination() == machine.name && domain.qemu->hold;
+    domain.may_be_off |= domain.qemu->machine == &machine || is_winner || may_win;
+    if (!record || !record->has_uncommitted()) continue;
+    const auto& older = libvirtd(machine_named(record->uncommitted().move().source())).definitions;
+    domain.may_lose_edit |=
+        is_winner && older.contains(uuid) && older.at(uuid).version != domain.definition.version;
+  }
+  for (Qemu& qemu : qemus()) {
+    if (qemu.machine == &machine) qemu.alive = qemu.running = false;
+  }
+}
+
+// The administrator tries each host that has the definition, whether or not the domain is up.
+void try_to_start(const std::string& uuid, Domain& domain) {
+  for (Machine& machine : world().machines) {
+    if (!machine.powered || libvirtd(machine).outages > 0) continue;
+    if (!libvirtd(machine).keeps(uuid) || active_on(machine, uuid) != nullptr) continue;
+    if (is_fenced(machine, uuid)) {
+      note("a move file refused a start");
+      continue;
+    }
+    spdlog::info("VIRSH: start {} on {}", uuid, machine.name);
+    domain.wish = Wish::kRunning;
+    run_domain(boot_domain(machine, uuid));
+    last_start = now();
+  }
+}
+
+void await_calm(void (*meanwhile)()) {
+  for (const Time deadline = now() + kMaxRecovery;; world().run_for(500ms)) {
+    const std::string wrong = unfinished_domain_business();
+    if (wrong.empty()) return;
+    require(now() < deadline, "no progress: {}", wrong);
+    if (meanwhile != nullptr) meanwhile();
+  }
+}
 
 void run_domain_workload(uint64_t seed) {
   world().random.seed(seed);

@@ -14,6 +14,7 @@
 #include "sim/answers.h"
 #include "sim/domains.h"
 #include "sim/fakes/heap.h"
+#include "sim/lost_hosts.h"
 #include "sim/workload.h"
 #include "sim/world.h"
 
@@ -90,6 +91,11 @@ constexpr std::array kDomainPaths = {"a destination gave a domain back",
                                      "a guest was listed as paused",
                                      "a guest was listed as suspended",
                                      "others migrated a domain in a rack that was cut off"};
+
+// The same for two hundred seeds of --lost-hosts.
+constexpr std::array kLostHostPaths = {
+    "a domain returned from a host that was off", "a domain was settled", "a settle was refused",
+    "a lost host was forgotten", "a move's winner made up for an autostart"};
 
 // The same for thirty seeds of --full-uplinks.
 constexpr std::array kFullUplinkPaths = {"an uplink was over 80% full"};
@@ -224,6 +230,8 @@ int main(int argc, char** argv) {
   app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
   bool domains = false;
   app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
+  bool lost_hosts = false;
+  app.add_flag("--lost-hosts", lost_hosts, "A host is lost in a move, and its domain is settled");
   bool dead_disk = false;
   app.add_flag("--dead-disk", dead_disk, "A destination's disk fails for good, and its mirror too");
   bool full_uplinks = false;
@@ -260,7 +268,9 @@ int main(int argc, char** argv) {
   if (standstills)
     return sim::run_seeds({sim::run_standstill_workload, sim::kStandstillPaths, 50}, first, count,
                           jobs);
-  const auto workload = stalls    ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
+  const auto workload = stalls ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
+                        : lost_hosts
+                            ? sim::Workload{sim::run_lost_host_workload, sim::kLostHostPaths, 200}
                         : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}
                                   : sim::Workload{ordinary, sim::kRarePaths, 1000};
   return sim::run_seeds(workload, first, count, jobs);

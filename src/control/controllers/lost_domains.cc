@@ -86,6 +86,7 @@ Names hosts_against_start(const ClusterView& cluster, const proto::MoveRecord& m
   Holders others = holders.without({move.domain().keeper()});
   Names hosts = was_confirmed_off(cluster, move) ? others.all() : others.running;
   hosts.merge(others.just_left);
+  hosts.merge(others.last_ran);
   // In the pause of another move, it runs on no host.
   const std::string moving = cluster.records.moving_as(move.domain().definition().libvirt().uuid());
   if (const proto::GuestRecord* guest = cluster.ledger.guests.find(moving))

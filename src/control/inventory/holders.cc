@@ -4,7 +4,7 @@ namespace gangway::control {
 namespace {
 
 constexpr std::array kKinds{&Holders::running, &Holders::startable, &Holders::just_left,
-                            &Holders::silent, &Holders::off};
+                            &Holders::silent,  &Holders::last_ran,  &Holders::off};
 
 Names fleet_of(const ClusterView& cluster) {
   Names hosts;
@@ -74,6 +74,8 @@ Holders LastSeen::holders_of(const std::string& uuid) {
   Holders holders = *unheard_;
   for (const std::string& host : inventory.hosts_with(uuid)) {
     if (!inventory.is_outdated_about(host, uuid)) add(holders, host, inventory.listing(host), uuid);
+    if (holders.silent.contains(host) && holders.running.erase(host) > 0)
+      holders.last_ran.insert(host);
   }
   return holders;
 }

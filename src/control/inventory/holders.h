@@ -12,8 +12,9 @@ struct Holders {
   // Hosts answer at different times, so a domain that is being migrated may be in no list. These
   // have had it since the first was asked.
   Names just_left;
-  Names silent;  // also those whose answer has failed
-  Names off;     // they keep their definitions, and may start them when they return
+  Names silent;    // also those whose answer has failed
+  Names last_ran;  // only in LastSeen: those of them that ran it when they last answered
+  Names off;       // they keep their definitions, and may start them when they return
 
   Names all() const;
   Holders without(const Names& hosts) const;

@@ -5,6 +5,8 @@
 
 namespace gangway::control {
 
+class ClusterView;
+
 // Calls a host directly, and waits for its Done.
 Task<> call_host(ClusterView& cluster, std::string name, const google::protobuf::Message& request);
 

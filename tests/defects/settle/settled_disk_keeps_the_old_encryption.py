@@ -7,13 +7,10 @@ then loses power. The control's disk is not encrypted.
 # Open: expected to fail until this defect is fixed.
 # Breaks: K3
 
-import re
-import shlex
-
 import libvirt
 import subprocess
 
-from ownership_lab import Bug, CONTROL, SOURCE, attempt, drain_held, last_error, run, watch
+from ownership_lab import Bug, CONTROL, SOURCE, drain_held, last_error, run, watch
 from domains import Fleet, disk
 from harness import wait_for
 
@@ -45,10 +42,10 @@ def case(lab):
     )
     libvirts_own = fleet.domain(destination, "db").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
     fleet.cut_power(destination)
-    text = wait_for(lambda: "--disk" in (said := last_error(lab, uuid) or "") and said)
-    status, _ = attempt(lab, *shlex.split(re.search("`gangway (vm settle [^`]*)`", text)[1]))
-    if status != 0:
-        return "`vm settle` refused"
+    wait_for(lambda: "may be out of date" in (last_error(lab, uuid) or ""))
+    lab.gangway(
+        "vm", "settle", "db", "--on", SOURCE, "--disk", f"vda={image.with_suffix('.nightly')}"
+    )
     try:
         fleet.domain(SOURCE, "db").create()
     except libvirt.libvirtError as error:

@@ -41,7 +41,7 @@ def case(lab):
 
     lab.command("undo")
     fleet.wait_for_libvirtd(SOURCE)
-    wait_for(lambda: not move_files(lab))
+    wait_for(lambda: not move_files(lab) or "does not start it" in (last_error(lab, uuid) or ""))
     is_doubled = within(
         10, lambda: [c.state for c in fleet.copies("web").values()] == ["running"] * 2
     )
@@ -49,6 +49,8 @@ def case(lab):
     attempt(lab, "events")
     if is_doubled:
         raise Bug(f"web runs on both {' and '.join(fleet.copies('web'))}")
+    lab.gangway("vm", "settle", "web", "--on", OTHER)
+    wait_for(lambda: not move_files(lab) and list(fleet.copies("web")) == [OTHER])
     return f"web runs only on {OTHER}"
 
 

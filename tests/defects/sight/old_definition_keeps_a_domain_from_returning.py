@@ -28,7 +28,6 @@ from ownership_lab import (
 )
 from domains import Fleet, TPM, disk
 from pathlib import Path
-from virt import Copy, move_files
 
 FORMER = "r03-h01"
 
@@ -57,15 +56,15 @@ def case(lab):
 
     with drain_held(lab, "db", "committed") as (drain, destination):
         fleet.cut_power(destination)  # the lab runs `host confirm-off`
-    within(40, lambda: SOURCE not in move_files(lab) and drain.poll() is not None)
-    if fleet.copy(SOURCE, "db") == Copy("shut off", True, True):
-        assert start_when_settled(fleet.domain(SOURCE, "db"))
-        return "db was returned to its source, and starts there"
-
+    lab.gangway("host", "confirm-off", destination)
+    asks = lambda: f"vm settle db --on {SOURCE} --disk" in (
+        last_error(lab, domain.UUIDString()) or ""
+    )
+    advice = within(20, asks)
     attempt(lab, "vm", "list")
     attempt(lab, "events")
-    advice = within(10, lambda: last_error(lab, domain.UUIDString()))
-    status, _ = attempt(lab, "vm", "settle", "db", "--on", SOURCE)
+    last = f"vda={image.with_suffix('.now')}"
+    status, _ = attempt(lab, "vm", "settle", "db", "--on", SOURCE, "--disk", last)
     if advice and status == 0 and start_when_settled(fleet.domain(SOURCE, "db")):
         return "db was reported, and `vm settle` made it startable at its source"
     stale = Path(re.search("<source file='(.*?)'", fleet.domain(FORMER, "db").XMLDesc())[1]).name

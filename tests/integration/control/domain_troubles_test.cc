@@ -48,6 +48,9 @@ TEST_F(DomainsTest, ADomainThatOthersHaveTakenOnIsNotReturned) {
     co_await look_at(kThird);
     racks_->set_away(kDestination, true);
     co_await confirm_off(kDestination);
+    co_await await_advice("vm settle web --on " + kThird);
+    EXPECT_EQ(racks_->libvirt(kSource).domains.size(), 1);
+    co_await settle_on(kThird);
     EXPECT_THAT((co_await finish(started)).stranded(), IsEmpty());
     EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
     EXPECT_EQ(vm().host(), kThird);
@@ -66,6 +69,11 @@ TEST_F(DomainsTest, ADomainIsNotReturnedWhileAHostThatIsOffMayHaveIt) {
     co_await confirm_off(kDestination);
     EXPECT_THAT(vm().last_error(), HasSubstr("(" + kThird + "), run `gangway vm settle web"));
     co_await racks_->reboot(kThird);
+    co_await eventually([&] { return cluster().racks.live(kThird); });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    co_await await_advice("vm settle web --on " + kThird);
+    EXPECT_EQ(racks_->libvirt(kSource).domains.size(), 1);
+    co_await settle_on(kThird);
     co_await finish(started);
     EXPECT_EQ(events("returned"), 0);
     EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
@@ -85,6 +93,10 @@ TEST_F(DomainsTest, ADomainThatIsInNoListWhileOthersMigrateItIsNotReturned) {
     co_await confirm_off(kDestination);
     co_await eventually([&] { return third.lists >= lists + 2 || events("returned") > 0; });
     racks_->start_domain(kThird, "web", 1, kGuest);
+    third.has_just_lost.clear();
+    co_await await_advice("vm settle web --on " + kThird);
+    EXPECT_EQ(racks_->libvirt(kSource).domains.size(), 1);
+    co_await settle_on(kThird);
     co_await finish(started);
     EXPECT_EQ(events("returned"), 0);
     EXPECT_THAT(racks_->libvirt(kSource).domains, IsEmpty());
@@ -108,7 +120,9 @@ TEST_F(DomainsTest, AListFromBeforeTheHandoverShowsNobodyWhoHasTakenTheDomainOn)
     co_await eventually([&] { return vm().last_error().find(advice) != std::string::npos; });
     EXPECT_THAT(vm().last_error(), HasSubstr(kThird));
     EXPECT_EQ(events("returned"), 0);
-    co_await settle_on(kSource);
+    EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
+    EXPECT_EQ(vm().uncommitted_source(), kSource) << "a refusal has changed nothing";
+    co_await settle_on(kSource, /*ignore_silent_hosts=*/true);
     EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
   });
 }
@@ -133,7 +147,7 @@ TEST_F(DomainsTest, TheLoserOfAnEarlierMoveHasNotTakenTheDomainOn) {
     racks_->set_away(kDestination, true);
     co_await confirm_off(kDestination);
     co_await eventually([&] { return vm().last_error().find("vm settle") != std::string::npos; });
-    co_await settle_on(kSource);  // since that host is silent
+    co_await settle_on(kSource, /*ignore_silent_hosts=*/true);
     EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
   });
 }
@@ -166,7 +180,7 @@ TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
     EXPECT_THAT(vm().last_error(), HasSubstr("gangway vm settle web --on HOST"));
     EXPECT_THAT((co_await drain_api().plan_drain(request("r3"))).obstacles(),
                 ElementsAre(HasSubstr("vm settle")));
-    EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kInvalid);
+    EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kNotFound) << "nothing is saved";
     racks_->start_domain(kSource, "web", 1, kGuest);  // a paused copy
     for (int repeat = 0; repeat < 2; ++repeat)
       EXPECT_FALSE((co_await settle_on(kDestination)).active());
@@ -187,6 +201,22 @@ TEST_F(DomainsTest, ADomainIsNotSettledAwayFromAHostThatRunsItOrCouldStartIt) {
     racks_->libvirt(kDestination).fences.clear();
     EXPECT_EQ(co_await failure_of(settle_on(kSource)), Error::kConflict);
     EXPECT_THAT(control_->ledger.moves.all(), IsEmpty());
+  });
+}
+
+TEST_F(DomainsTest, AnOldDefinitionOnAThirdHostTakesNothingFromASource) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r3", "r2"));
+    co_await eventually([&] { return vm().host() == kDestination; });
+    racks_->start_domain(kThird, "web", 1, kGuest);
+    racks_->libvirt(kThird).domains.begin()->second.set_state(proto::Inventory::Domain::SHUT_OFF);
+    co_await look_at(kThird);
+    racks_->set_away(kDestination, true);
+    co_await confirm_off(kDestination);
+    co_await await_advice("(" + kThird + "), run `gangway vm settle web --on " + kSource + "`");
+    co_await settle_on(kSource);
+    EXPECT_THAT((co_await finish(started)).inactive_domains(), ElementsAre("web on " + kSource));
   });
 }
 

@@ -32,13 +32,17 @@ class DomainsTest : public CoordinatorTest {
     return found == list.vms().end() ? api::Vm() : *found;
   }
   Task<> look_at(std::string host) { return cluster().inventory.look_at(std::move(host)); }
-  Task<api::SettledVm> settle_on(const std::string& host) {
+  Task<> await_advice(std::string words) {
+    co_await eventually([&] { return vm().last_error().find(words) != std::string::npos; });
+  }
+  Task<api::SettledVm> settle_on(const std::string& host, bool ignore_silent_hosts = false) {
     co_await racks_->listen_for_settle(host);
     co_await eventually(
         [&] { return !cluster().ledger.hosts.find(host)->address().ends_with(":1"); });
     api::SettleVm request;
     request.set_name("web");
     request.set_host(host);
+    request.set_ignore_silent_hosts(ignore_silent_hosts);
     co_return co_await DomainApi(coordinator()).settle(request, "ada");
   }
   Task<api::Drain> start_until_committed() {

@@ -360,6 +360,7 @@ Qemu& boot_domain(Machine& machine, const std::string& uuid) {
           "{} is booted on {} from an old definition", domain.name, machine.name);
   require(!libvirtd(machine).unsynced.contains(uuid),
           "promise 3: {} is booted on {} without its TPM", domain.name, machine.name);
+  require(!domain.is_disk_in_doubt, "{} is booted on a disk that nobody has named", domain.name);
   domain.owed_autostart.clear();
   domain.is_returned = false;
   Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));

@@ -8,6 +8,8 @@ namespace gangway::sim {
 
 struct Qemu;
 
+constexpr int kLeftBehind = -1;  // the version of a definition that `virsh migrate` has left
+
 // One domain, as its administrator last left it.
 struct Domain {
   enum class Wish { kRunning, kSuspended, kStopped };
@@ -27,7 +29,8 @@ struct Domain {
   bool may_be_off = false;  // a fault has ended a copy that was the guest, or could have been
   // Its destination lost power before the commit, so the source's older definition may come back.
   bool may_lose_edit = false;
-  bool is_returned = false;  // to a source, shut off, and has not been started since
+  bool is_disk_in_doubt = false;  // it was returned, and no administrator has spoken since
+  bool is_returned = false;       // to a source, shut off, and has not been started since
   std::set<const Machine*>
       owed_autostart;  // they have booted with its definition since it last ran
 };
@@ -57,6 +60,9 @@ struct Libvirtd {
   int outages = 0;
   std::function<void(std::string uuid)> announce;
 
+  bool keeps(const std::string& uuid) const {
+    return definitions.contains(uuid) && definitions.at(uuid).version != kLeftBehind;
+  }
   void define(const std::string& uuid, Domain::Definition definition) {
     definitions[uuid] = definition;
     ++stamps[uuid];

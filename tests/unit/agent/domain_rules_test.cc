@@ -14,13 +14,14 @@ using enum MoveStep;
 using enum MoveFacts::Process;
 using enum MoveFacts::Arrival;
 using enum MoveFacts::Autostart;
+using enum MoveFacts::Word;
 
 std::string text_of(const MoveFacts& in) {
   return fmt::format(
-      "source {}, rebooted {}, verdict {}, owes a definition {}, other holder {}, process {}, "
+      "source {}, rebooted {}, verdict {}, owes a definition {}, word {}, process {}, "
       "arrival {}, defined {}, autostart {}: step {}",
       in.is_source, in.has_rebooted, static_cast<int>(in.verdict), in.owes_definition,
-      in.has_other_holder, static_cast<int>(in.process), static_cast<int>(in.arrival),
+      static_cast<int>(in.word), static_cast<int>(in.process), static_cast<int>(in.arrival),
       in.is_defined, static_cast<int>(in.autostart), static_cast<int>(next_step(in)));
 }
 
@@ -30,11 +31,13 @@ std::vector<MoveFacts> all_inputs() {
                              Verdict::kWonShutOff, Verdict::kLost}) {
     for (const auto process : {kNone, kArriving, kHeld, kHeldButRuns, kFree}) {
       for (const auto arrival : {kNeverRan, kMayHaveRun, kRan}) {
-        for (int bits = 0; bits < 32; ++bits) {
+        for (int bits = 0; bits < 128; ++bits) {
           const auto bit = [&](int number) { return (bits >> number & 1) != 0; };
           for (const auto autostart : {kOff, kParked, kOn}) {
-            all.push_back(
-                {bit(0), bit(1), verdict, bit(2), bit(3), process, arrival, bit(4), autostart});
+            for (const auto word : {kUnasked, kWaiting, kCleared, kAwardDue, kAwarded}) {
+              all.push_back({bit(0), bit(1), verdict, bit(2), bit(3), word, process, arrival,
+                             bit(4), autostart, bit(5), bit(6)});
+            }
           }
         }
       }
@@ -61,7 +64,7 @@ bool has_won(const MoveFacts& in) {
 bool is_to_start(const MoveFacts& in) {
   const bool has_newest = in.verdict == Verdict::kWon || (has_won(in) && !in.is_source);
   return has_newest && in.has_rebooted && in.autostart != kOff && in.process == kNone &&
-         !in.has_other_holder;
+         in.is_defined && in.word == kCleared;
 }
 
 // All that may be true after the step. Nothing if the step waits, or removes the move file.
@@ -83,8 +86,23 @@ std::vector<MoveFacts> after_step(const MoveFacts& in) {
       may().autostart = kOn;
       may().autostart = kOff;
       break;
-    case kDropAutostart:
-      may().autostart = kOff;
+    case kCarryOutAward:
+      may().word = kAwarded;
+      break;
+    case kEndWait:
+      may().word = kUnasked;
+      break;
+    case kAwaitSearch:
+      may().word = kCleared;
+      break;
+    case kAwaitDisks:
+      may().word = kAwardDue;
+      break;
+    case kAwaitKeeper:
+      may().awaits_keeper = false;
+      break;
+    case kDisownVerdict:
+      may().verdict = Verdict::kUnknown;
       break;
     case kDefineAgain:
       may().is_defined = true;
@@ -122,8 +140,23 @@ TEST(NextStep, ResumesOnlyAHeldCopyOfTheOwner) {
 TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
   expect_only_if({kReleaseAndStart}, is_to_start);
   expect_only_if({kUnparkAutostart}, has_won);
-  expect_only_if({kDropAutostart}, [](const MoveFacts& in) {
-    return in.has_other_holder && in.has_rebooted && in.process == kNone;
+}
+
+TEST(NextStep, KeepsItsMoveFileWhileItHasPromisedThatOrItsDisksAreInDoubt) {
+  expect_only_if({kRelease, kReleaseAndStart, kUnparkAutostart}, [](const MoveFacts& in) {
+    const bool is_in_doubt = in.is_source && in.verdict == Verdict::kWonShutOff &&
+                             in.word != kAwarded && in.has_disks_in_doubt && in.is_defined &&
+                             in.process == kNone;
+    return !has_won(in) || (in.word != kWaiting && in.word != kAwardDue && !is_in_doubt);
+  });
+}
+
+TEST(NextStep, TakesNothingFromALoserWhoseCopyMayBeTheOnlyOne) {
+  expect_only_if({kEndProcess, kUndefine, kDiscard, kRelease}, [](const MoveFacts& in) {
+    return in.verdict != Verdict::kLost || !in.awaits_keeper;
+  });
+  expect_only_if({kUndefine, kDiscard}, [](const MoveFacts& in) {
+    return in.is_source || !in.is_defined || !in.is_redefined;
   });
 }
 
@@ -194,7 +227,7 @@ void expect_good_end(const MoveFacts& in) {
 }
 
 TEST(NextStep, EndsEveryChainWithAStartableWinnerAndAnUndefinedOrFencedLoser) {
-  constexpr int kLongestChain = 9;
+  constexpr int kLongestChain = 10;
   const std::vector<MoveFacts> all = all_inputs();
   std::set<MoveFacts> reached(all.begin(), all.end());
   for (int steps = 0; !reached.empty(); ++steps) {

@@ -122,6 +122,33 @@ TEST_F(DomainMove, CountsItsSourceAsFencedOnlyWhileThatCertainlyHasItsMoveFile) 
   EXPECT_FALSE(moves_[2].domain().source_is_fenced());
 }
 
+TEST_F(DomainMove, ThatIsAwardedIsKeptByItsLoserUntilTheKeeperHasDefinedIt) {
+  by("a", open());
+  by("b", "abort { id: 2 }");
+  moves_[2] = awarded(moves_[2], "c", with(proto::Verdict::Award(), "id: 7"));
+  by("a", "confirm { move: 2 done_award: 7 }");
+  by("c", "confirm { move: 2 done_award: 6 }");
+  by("c", "settled { move: 2 }");
+  EXPECT_TRUE(by("a", "confirm { move: 2 }")->awaits_keeper());
+  EXPECT_TRUE(is_keeper_fenced(moves_[2].domain()));
+  by("c", "confirm { move: 2 done_award: 7 }");
+  EXPECT_FALSE(by("a", "confirm { move: 2 }")->awaits_keeper());
+  EXPECT_FALSE(is_keeper_fenced(moves_[2].domain()));
+}
+
+TEST_F(DomainMove, WhoseKeeperHasBeenClearedIsNotTakenForFencedAgainInThatBoot) {
+  constexpr char kWait[] = "confirm { move: 2 wait { cause: SEARCH boot_id: 'second' } }";
+  by("a", open());
+  by("b", "abort { id: 2 }");
+  by("b", kWait);
+  EXPECT_FALSE(is_keeper_fenced(moves_[2].domain()));
+  by("a", kWait);
+  EXPECT_TRUE(is_keeper_fenced(moves_[2].domain()));
+  moves_[2] = cleared(moves_[2]);
+  EXPECT_EQ(by("a", kWait)->verdict().cleared_boot_id(), "second");
+  EXPECT_FALSE(is_keeper_fenced(moves_[2].domain()));
+}
+
 TEST_F(DomainMove, IsNotChangedByLateMessages) {
   by("a", open());
   by("b", "abort { id: 2 }");

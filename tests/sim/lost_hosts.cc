@@ -1,0 +1,176 @@
+#include "sim/lost_hosts.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/requests/domain_api.h"
+#include "sim/cluster.h"
+#include "sim/domain_audit.h"
+#include "sim/domains.h"
+#include "sim/fakes/disk.h"
+#include "sim/fakes/libvirt.h"
+#include "sim/fakes/wire.h"
+
+namespace gangway::sim {
+namespace {
+
+constexpr uint64_t kCap = 20'000'000;
+constexpr char kUuid[] = "00000000-0000-0000-0000-000000000001";
+constexpr char kFormerHost[] = "r3a";  // it may have an old definition, and is never named
+constexpr std::array kKeepers{"r1a", "r2a", "r2b", "r3b"};
+constexpr int kEvents = 8;
+
+Domain& the_domain() { return domains()[kUuid]; }
+
+void build_cluster() {
+  for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
+  for (const std::string rack : {"r1", "r2", "r3"}) {
+    for (const char host : {'a', 'b'}) {
+      add_machine(rack + host, rack);
+      world().machines.back().has_libvirt = true;
+    }
+  }
+  Domain& domain = the_domain();
+  domain.name = "db";
+  domain.has_disk = world().one_in(2);
+  domain.definition.autostart = !world().one_in(4);
+  libvirtd(machine_named("r1a")).define(kUuid, domain.definition);
+  run_domain(boot_domain(machine_named("r1a"), kUuid));
+  if (world().one_in(3))
+    libvirtd(machine_named(kFormerHost)).define(kUuid, {.version = kLeftBehind});
+  for (Machine& machine : world().machines) start_daemon(machine, kCap);
+}
+
+void restart(Machine* machine) {
+  if (machine == nullptr || !machine->powered) return;
+  spdlog::info("FAULT: kill on {}", machine->name);
+  end_daemon(*machine);
+  world().after(world().between(10ms, 12s), nullptr, [machine] { start_daemon(*machine, kCap); });
+}
+
+void boot(Machine& machine) {
+  if (machine.powered) return;
+  spdlog::info("{} returns", machine.name);
+  restore_power(machine);
+  autostart_domains(machine);
+  start_daemon(machine, kCap);
+}
+
+// The administrator never starts the domain behind Gangway's back, and so knows that silent hosts
+// do not run it. Whether the host is a good choice is for the command to find out.
+void settle_on(const std::string& host) {
+  api::SettleVm request;
+  request.set_name("db");
+  request.set_host(host);
+  request.set_ignore_silent_hosts(world().one_in(2));
+  if (the_domain().has_disk && !world().one_in(3)) (*request.mutable_disks())["vda"] = "/db.img";
+  spdlog::info("ADMINISTRATOR: {}", request.ShortDebugString());
+  ask_the_coordinator([request](control::Coordinator& coordinator) -> Task<> {
+    api::SettledVm reply;
+    control::DomainApi api(coordinator);
+    const auto error = co_await try_await(api.settle(request, "sim"), reply);
+    spdlog::info("vm settle --on {}: {}", request.host(), error ? error->what() : "done");
+    note(error ? "a settle was refused" : "a domain was settled");
+  });
+}
+
+void forget(const Machine& lost) {
+  ask_the_coordinator([&lost](control::Coordinator& coordinator) -> Task<> {
+    api::ForgetHost request;
+    request.set_host(lost.name);
+    try {
+      co_await control::ClusterApi(coordinator).forget_host(request, "sim");
+      note("a lost host was forgotten");
+    } catch (const Error& error) {
+      spdlog::info("host forget: {}", error.what());
+    }
+  });
+}
+
+void any_event(Machine& lost) {
+  Machine& host = machine_named(kKeepers[world().below(kKeepers.size())]);
+  switch (world().below(8)) {
+    case 0:
+      return restart(coordinator_machine());
+    case 1:
+      return restart(&host);
+    case 2:
+      spdlog::info("FAULT: no libvirtd on {}", host.name);
+      ++libvirtd(host).outages;
+      return world().after(world().between(1s, 12s), nullptr,
+                           [&host] { --libvirtd(host).outages; });
+    case 3:
+      return boot(lost);
+    case 4:
+      if (!lost.powered) forget(lost);
+      return;
+    case 5:
+      note("fault: in a settle");
+      world().after(world().between(0ms, 100ms), nullptr,
+                    [&host] { restart(world().one_in(2) ? &host : coordinator_machine()); });
+      [[fallthrough]];
+    default:
+      return settle_on(host.name);
+  }
+}
+
+void follow_advice() {
+  ask_the_coordinator([](control::Coordinator& coordinator) -> Task<> {
+    constexpr std::string_view kCommand = "gangway vm settle db --on ";
+    const api::VmList list = control::GuestApi(coordinator).list_vms();
+    for (const api::Vm& vm : list.vms()) {
+      const size_t at = vm.last_error().find(kCommand);
+      if (at == std::string::npos) continue;
+      note("advice was followed");
+      const std::string host = vm.last_error().substr(at + kCommand.size(), 3);
+      world().after(0s, nullptr, [host] { settle_on(host); });
+    }
+    co_return;
+  });
+}
+
+Machine& lose_an_end() {
+  give_order([](control::Coordinator& coordinator) -> Task<> {
+    api::DrainRequest request;
+    request.add_places("r1");
+    request.add_to("r2");
+    co_await control::DrainApi(coordinator).start_drain(request, "sim");
+  });
+  Machine* destination = nullptr;
+  const auto has_begun = [&] {
+    for (Machine& machine : world().machines) {
+      if (machine.rack == "r2" && libvirtd(machine).definitions.contains(kUuid))
+        destination = &machine;
+    }
+    return destination != nullptr;
+  };
+  require(world().run_until(has_begun, 60s), "no progress: the move does not begin");
+  world().run_for(world().between(0ms, world().one_in(2) ? 30ms : 150ms));
+  Machine& lost = world().one_in(2) ? *destination : machine_named("r1a");
+  spdlog::info("FAULT: power loss on {}", lost.name);
+  lose_power(lost);
+  return lost;
+}
+
+}  // namespace
+
+void run_lost_host_workload(uint64_t seed) {
+  world().random.seed(seed);
+  enforce_cap(kCap);
+  build_cluster();
+  write_back_now_and_then();
+  send_libvirt_events();
+  audit_the_domains();
+
+  Machine& lost = lose_an_end();
+  world().run_for(world().between(0s, 20s));
+  for (int event = 0; event < kEvents; ++event) {
+    any_event(lost);
+    world().run_for(world().between(0s, world().one_in(4) ? 100ms : 6s));
+    if (world().one_in(2)) try_to_start(kUuid, the_domain());
+  }
+  boot(lost);
+  world().run_for(20s);  // every fault has ended by then
+  await_calm(follow_advice);
+}
+
+}  // namespace gangway::sim

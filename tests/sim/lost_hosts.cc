@@ -96,8 +96,8 @@ void any_event(Machine& lost) {
     case 2:
       spdlog::info("FAULT: no libvirtd on {}", host.name);
       ++libvirtd(host).outages;
-      return world().after(world().between(1s, 12s), nullptr,
-                           [&host] { --libvirtd(host).outages; });
+      world().after(world().between(1s, 12s), nullptr, [&host] { --libvirtd(host).outages; });
+      return;
     case 3:
       return boot(lost);
     case 4:

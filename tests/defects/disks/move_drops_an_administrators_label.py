@@ -9,6 +9,7 @@ With `control`, libvirt's own migration moves the domain. Another argument: `lib
 # Breaks: H3
 
 import os
+import time
 
 from libvirt import VIR_DOMAIN_AFFECT_LIVE
 from rounds_lab import CONTROL as IS_CONTROL
@@ -29,6 +30,7 @@ def case(lab, fleet):
     os.chown(iso, USER, USER)
     domain = fleet.start(A, "web", devices=DRIVE.format(""))
     filled = DRIVE.format(f"<source file='{iso}'>{LABEL}</source>")
+    time.sleep(3)  # the firmware would close the tray as it boots
     domain.updateDeviceFlags(filled, VIR_DOMAIN_AFFECT_LIVE)
     assert iso.stat().st_uid == USER
     fleet.wait_until_listed({"web": A})

@@ -7,6 +7,7 @@ there, and keeps its daemon waiting for an answer until the lab unlocks that fil
 import fcntl
 import threading
 from pathlib import Path
+from typing import TextIO
 
 from .layout import read_lines
 
@@ -16,6 +17,15 @@ _SUFFIXES = {
     "committed": ".hold-resume",
     "resumed": ".hold-resumed",
 }
+
+
+def _locked_file(path: Path) -> TextIO:
+    unseen = path.with_suffix(".unlocked")
+    file = open(unseen, "w")
+    unseen.chmod(0o666)  # QEMU may not be root
+    fcntl.flock(file, fcntl.LOCK_EX)
+    unseen.rename(path)
+    return file
 
 
 class Breakpoints:
@@ -33,18 +43,22 @@ class Breakpoints:
         path = self._path(guest, moment)
         with self._lock:
             if path not in self._set:
-                unseen = path.with_suffix(".unlocked")
-                file = open(unseen, "w")
-                unseen.chmod(0o666)  # QEMU may not be root
-                fcntl.flock(file, fcntl.LOCK_EX)
-                unseen.rename(path)
-                self._set[path] = (file, set())
+                self._set[path] = (_locked_file(path), set())
             self._set[path][1].add(owner)
 
     def caught_on(self, guest, moment):
         """The host on which the guest is being held, or None."""
         lines = read_lines(self._path(guest, moment))
         return lines[0]["host"] if lines else None
+
+    def pass_once(self, guest: str, moment: str) -> None:
+        """Lets the guest go on, and holds it when it next comes to that moment."""
+        path = self._path(guest, moment)
+        with self._lock:
+            file, owners = self._set[path]
+            self._set[path] = (_locked_file(path), owners)
+            fcntl.flock(file, fcntl.LOCK_UN)
+            file.close()
 
     def release(self, guest, moment, owner):
         path = self._path(guest, moment)

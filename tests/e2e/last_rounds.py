@@ -86,6 +86,21 @@ def after_quiet_stop(lab, name, max_pause="60s"):
         lab.command("undo", "pause")
 
 
+@contextlib.contextmanager
+def as_the_pause_begins(lab, name, start_drain):
+    """Holds a default move once the guest has stopped for its pause, and before QEMU saves it."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, "stopping", None)
+    try:
+        start_drain()
+        wait_for(lambda: breakpoints.caught_on(name, "stopping"), 120)
+        breakpoints.pass_once(name, "stopping")  # the quiet stop
+        wait_for(lambda: breakpoints.caught_on(name, "stopping"), 120)
+        yield
+    finally:
+        breakpoints.release(name, "stopping", None)
+
+
 def streamed(domain):
     """How much of its stream QEMU has written. libvirt may fail to describe a job as that ends."""
     with contextlib.suppress(libvirt.libvirtError):

@@ -4,6 +4,7 @@ import contextlib
 import os
 import socket
 import struct
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +12,8 @@ from gangway_lab import linux
 from virt import libvirtd_of
 
 ALLOW = ["devices/disk[network]", "source/host"]
+# Each host routes it to itself. No interface has it, or the host would count as the server.
+_ADDRESS = "10.255.0.1"
 _PORT, _READ, _WRITE, _DISCONNECT, _CAN_FLUSH = 10809, 0, 1, 2, 5
 # again: sti; hlt; read the second sector to 0x7e00; jmp again
 _POLLING = bytes.fromhex("31c08ed88ec0" "fbf4" "b80102bb007eb90200ba8000cd13" "ebee")
@@ -34,7 +37,7 @@ class Server:
         self._listeners = []
         for host in fleet.uris:
             with open(fleet.lab.layout.host(host).libvirt / "hosts", "a") as names:
-                names.write("127.0.0.1 storage\n")
+                names.write(f"{_ADDRESS} storage\n")
             with ThreadPoolExecutor() as thread:
                 listener = thread.submit(self._listen, libvirtd_of(fleet.lab, host)).result()
             self._listeners.append(listener)
@@ -54,7 +57,8 @@ class Server:
         network = os.open(f"/proc/{neighbour}/ns/net", os.O_RDONLY)
         linux.enter_network(network)
         os.close(network)
-        return socket.create_server(("127.0.0.1", _PORT))
+        subprocess.run(["ip", "route", "replace", "local", _ADDRESS, "dev", "lo"], check=True)
+        return socket.create_server((_ADDRESS, _PORT))
 
     def _accept(self, host, listener):
         with contextlib.suppress(OSError):

@@ -36,6 +36,12 @@ def replace(path):
     path.with_name("new").rename(path)
 
 
+def is_idle(pid):
+    with contextlib.suppress(OSError):  # a thread has ended
+        threads = Path(f"/proc/{pid}/task").glob("*/stat")
+        return {each.read_text().rpartition(") ")[2][0] for each in threads} == {"S"}
+
+
 def writes_to(lab, name, status):
     (pid,) = qemu_processes(lab, name)
     links = [each for each in Path(f"/proc/{pid}/fd").iterdir() if each.is_file()]
@@ -78,6 +84,7 @@ def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
         ((arriving, there),) = (x for x in qemu_processes(lab, "late").items() if x[1] != SOURCE)
         processes.freeze([arriving])
     wait_for(lambda: is_held_on(lab, there), 120)
+    wait_for(lambda: is_idle(lab.hosts()[there]["pid"]), 120)  # it looks on a thread of its own
     replace(path)
     os.kill(arriving, signal.SIGCONT)
     assert drain.wait(300) == 0

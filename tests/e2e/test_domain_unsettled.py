@@ -6,6 +6,7 @@ import libvirt
 import pytest
 from domains import Fleet, xml
 from harness import needs_root, wait_for
+from last_rounds import as_the_pause_begins
 from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, drain_held, handed_over, start
 from test_held_copies import empty_run_dir, resumes_on
@@ -39,7 +40,7 @@ def arrive_without_a_daemon(fleet, name):
 
 def abort_without_a_daemon(fleet, name):
     """Kills the source's daemon before QEMU has saved its state. libvirt lets the guest run on."""
-    with drain_held(fleet.lab, name, "stopping", "--verify", "full"):  # so there is no quiet stop
+    with as_the_pause_begins(fleet.lab, name, lambda: fleet.lab.start_drain("r01")):
         fleet.lab.command("strike", "kill", SOURCE)
     wait_for(lambda: not fleet.lab.vms()[name]["destination"])
     fleet.lab.gangway("drains", "cancel")

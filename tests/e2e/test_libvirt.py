@@ -54,8 +54,10 @@ def test_domains_are_drained_and_drained_back_and_leave_nothing_behind(lab):
         proof = read_lines(lab.layout.guest_side_log(name))[-1]
         assert proof["ok"] and proof["connection_kept"]
     for log in lab.layout.hosts.glob("*/libvirt/log/libvirt/qemu/*.log"):
-        # The latch taints the copy that a move leaves behind, whose end is the next that is logged.
-        left_behind = r"tainted: custom-monitor\n.* shutting down, reason=migrated\n"
+        # A move taints only the copy that it leaves behind, whose migration is logged next.
+        left_behind = (
+            r"tainted: custom-monitor\n.* initiating migration\n.* shutting down, reason=migrated\n"
+        )
         assert "tainted: custom" not in re.sub(left_behind, "", log.read_text())
 
 

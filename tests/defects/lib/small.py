@@ -17,6 +17,7 @@ from domains import Fleet
 from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import BIN, Lab, wait_for
+from last_rounds import as_the_pause_begins
 from virt import has_no_job, qemu_processes
 
 A, A2, B, B2 = "r01-h01", "r01-h02", "r02-h01", "r02-h02"
@@ -153,10 +154,7 @@ def kill_source_in_the_pause(lab, fleet, name, *arguments, target=A):
     """Starts a drain, kills the daemon once the guest has stopped, and cancels the drain. Returns when
     libvirt has resumed the domain. It does so only if QEMU's stream was cut short, and at the breakpoint
     "paused" that may be complete."""
-    with held_at(lab, name, "stopping") as arrive:
-        no_quiet_stop = "--verify", "full"
-        fleet.drain(*arguments, *no_quiet_stop, "--detach")
-        arrive()
+    with as_the_pause_begins(lab, name, lambda: fleet.drain(*arguments, "--detach")):
         lab.command("strike", "kill", target)
     assert notes_on(lab, A, "hold")
     lab.gangway("drains", "cancel")

@@ -118,7 +118,7 @@ Task<Response> Service::answer_change(const Request& request) {
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
   routes_.add<DrainRequest, Plan>("POST /v1/plans",
-                                  [this](auto in, auto&) { return drains_.plan_drain(in); });
+                                  [this](auto in, auto& request) { return drains_.plan_drain(in, request.caller.name); });
   // Starts a drain, or finds the one that is emptying the same places.
   routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
   // Says what a staging would send where, and changes nothing.
@@ -163,7 +163,7 @@ void Service::add_roll_routes() {
   // Tells a roll how its commands have ended, takes its next steps, and says which command to run.
   routes_.add<AdvanceRoll, Roll>("POST /v1/rolls/{id}/advance", pass_to(rolls_, &RollApi::advance));
   // Ends a roll. Its cordons and its open drains stay.
-  routes_.add<RollId, Roll>("POST /v1/rolls/{id}/cancel", pass_to(rolls_, &RollApi::cancel));
+  routes_.add<CancelRoll, Roll>("POST /v1/rolls/{id}/cancel", pass_to(rolls_, &RollApi::cancel));
 }
 
 void Service::add_place_routes() {

@@ -97,6 +97,9 @@ static void refuse_empty_words(const std::vector<std::string_view>& words) {
     if ((before == "--run" || before == "--check" || before == "--reason") &&
         word.starts_with("--"))
       throw Error(Error::kInvalid, "`{}` needs a value, but is followed by `{}`", before, word);
+    // CLI11 reads what is left of "$rack-h01" as -h, and the help ends with status 0.
+    if (word.starts_with("-h") && word.size() > 2 && before != "--reason")
+      throw Error(Error::kInvalid, "`{}` is neither an option nor a name", word);
     before = word;
   }
 }

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "cli/drain_text.h"
 #include "cli/text.h"
+#include "ledger/rules/cordons.h"
 
 namespace gangway::cli {
 namespace {
@@ -25,6 +26,9 @@ std::string step_of(const Roll& roll, const Roll::Rack& rack) {
       return "waiting for its hosts";
     case Roll::Rack::RETURNING:
       return roll.request().return_guests() ? "taking its guests back" : "being uncordoned";
+    case Roll::Rack::DONE:
+      if (rack.cordoned_for().empty()) return "done";
+      return "done, and still cordoned for " + joined(rack.cordoned_for());
     default:
       return absl::AsciiStrToLower(Roll::Rack::Step_Name(rack.step()));
   }
@@ -44,6 +48,10 @@ std::string what_next(const Roll& roll) {
   if (!cordoned.empty()) text += fmt::format("It has cordoned {}.\n", joined(cordoned));
   for (const api::Drain& drain : roll.open_drains())
     text += fmt::format("Drain {} goes on.\n", drain.id());
+  for (const Roll::Rack& rack : roll.racks()) {
+    if (roll.state() != Roll::CANCELLED || !ledger::may_be_running(rack)) continue;
+    text += fmt::format("Its command for {} may still run. That rack stays cordoned until the roll's client reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n", rack.name(), roll.id());
+  }
   if (roll.state() != Roll::STOPPED) return text;
   const char* advice =
       roll.cause() == Roll::WINDOW ? "Repeat the command in the next window"

@@ -42,7 +42,7 @@ class Records {
   ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
                                                            "silences"};  // only kUnreachableRacks
   ledger::Table<proto::ControlSettings> settings{ledger.cache, "settings"};  // by control host
-  ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
+  ledger::Table<proto::GroupRecord>& groups = ledger.groups;
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
   ledger::Table<api::Roll> rolls{ledger.cache, "rolls"};
   ledger::Table<proto::Roster> rosters{ledger.cache, "rosters"};

@@ -9,6 +9,8 @@ struct Options : DrainOptions {
   std::vector<std::string> names;
   std::string to;
   bool brings_back = false;
+  bool is_forced = false;
+  std::vector<CLI::Option*> of_return;
 };
 
 void move_guests(Invocation& invocation, const Options& options) {
@@ -22,8 +24,10 @@ void set_cordon(Invocation& invocation, const Options& options, bool cordoned) {
   api::Cordon request;
   request.mutable_places()->Add(options.names.begin(), options.names.end());
   request.set_cordoned(cordoned);
+  request.set_force(options.is_forced);
   const auto reply = invocation.client().call<api::CordonResult>("POST /v1/cordons", request);
   Json result = to_json(request);
+  result.erase("force");
   result.update(to_json(reply));
   std::string words =
       fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned", joined(options.names));
@@ -39,7 +43,13 @@ void cordon(Invocation& invocation, const Options& options) {
 }
 
 void uncordon(Invocation& invocation, const Options& options) {
+  for (const CLI::Option* option : options.of_return) {
+    if (option->count() > 0 && !options.brings_back)
+      throw Error(Error::kInvalid, "{} requires --return", option->get_name());
+  }
   if (!options.brings_back) return set_cordon(invocation, options, false);
+  if (options.is_forced)
+    throw Error(Error::kInvalid, "give --force by itself first, and then --return");
   api::DrainRequest request = request_for(options);
   request.mutable_return_to()->Add(options.names.begin(), options.names.end());
   run_drain(invocation, request, options);
@@ -65,12 +75,12 @@ void add_move_commands(CLI::App& app, Invocation& invocation) {
       ->required();
   command = add(app, "uncordon", "Let racks or hosts take guests again", uncordon);
   command->add_option("PLACE", options->names, "Racks or hosts")->required();
-  CLI::Option* brings_back = command->add_flag(
-      "--return", options->brings_back, "Bring the guests that were drained back to their hosts");
+  command->add_flag("--return", options->brings_back, "Bring the guests that were drained back to their hosts");
+  command->add_flag("--force", options->is_forced, "Lift other administrators' cordons too");
   const size_t own_options = command->get_options().size();
   add_drain_options(command, *options);
   const std::vector<CLI::Option*> all = command->get_options();
-  for (size_t i = own_options; i < all.size(); ++i) all[i]->needs(brings_back);
+  options->of_return.assign(all.begin() + own_options, all.end());
   command->footer(
       "With --return, the exit status is 3 if a guest that runs could not be returned.");
 }

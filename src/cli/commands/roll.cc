@@ -31,6 +31,7 @@ struct Options : DrainOptions {
   bool without_staging = false;
   std::vector<std::string> ran, rerun;
   std::string id;
+  bool has_ended = false;
 };
 
 bool is_open(const Roll& roll) { return roll.state() <= Roll::STOPPED; }
@@ -139,7 +140,9 @@ void report(Invocation& invocation, const Options& options) {
 
 void cancel(Invocation& invocation, const Options& options) {
   Client& client = invocation.client();
-  const auto roll = client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel");
+  api::CancelRoll request;
+  request.set_ended(options.has_ended);
+  const auto roll = client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel", request);
   invocation.show(to_json(roll), describe_roll(roll));
 }
 
@@ -196,6 +199,7 @@ void add_roll_commands(CLI::App& app, Invocation& invocation) {
     command->add_option("ROLL", options->id,
                         "The roll's id (default: the open roll, or else the latest)");
   }
+  rolls.get_subcommand("cancel")->add_flag("--ended", options->has_ended, "You have made sure that its commands have ended, and that no host is yet to go down");
 }
 
 }  // namespace gangway::cli

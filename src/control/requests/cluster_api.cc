@@ -76,27 +76,59 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
   }
 }
 
+// A cordon that its holder repeats is written too, so that no older request lifts it.
+Task<> take_cordons(ClusterView& cluster, Names places, std::string actor) {
+  for (const std::string& place : places) {
+    check_place(cluster.records, place);
+    cluster.ledger.places.require_readable(place);
+  }
+  for (const std::string& place : places) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+      stage_cordon(cluster.records, transaction, place, actor);
+      if (has(cluster.records.place(place).holders(), actor)) return {};
+      return Event{actor, "cordon", place, "", "takes no more guests"};
+    });
+  }
+}
+
+Task<> store_released(ClusterView& cluster, std::map<std::string, proto::PlaceRecord> places,
+                      std::string actor) {
+  for (auto& each : places) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) {
+      auto& [place, record] = each;
+      const proto::PlaceRecord& stored = cluster.records.place(place);
+      record.set_cap_bits_per_second(stored.cap_bits_per_second());  // caps take no turns
+      if (record.SerializeAsString() != stored.SerializeAsString())
+        stage_place(cluster.records, transaction, place, record);
+      if (!record.cordoned()) return Event{actor, "uncordon", place, "", "takes guests again"};
+      return Event{actor, "cordon", place, "", "is left to " + listed(record.holders())};
+    });
+  }
+}
+
 }  // namespace
 
 Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const auto permit = co_await reconciler->await_turn();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   if (!request.has_cordoned())
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
-  check_cordons(records_, {request.places().begin(), request.places().end()}, request.cordoned());
-  if (!request.cordoned()) reconciler->last_withdrawal = now();
-  for (const auto& place : request.places()) {
-    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-      if (records_.place(place).cordoned() != request.cordoned())
-        stage_cordon(records_, transaction, place, request.cordoned());
-      return request.cordoned() ? Event{actor, "cordon", place, "", "takes no more guests"}
-                                : Event{actor, "uncordon", place, "", "takes guests again"};
-    });
-  }
+  if (request.cordoned() && request.force())
+    throw Error(Error::kInvalid, "only an uncordon can be forced");
+  const Names places(request.places().begin(), request.places().end());
+  const Uncordon uncordon(records_, places, {.holder = actor, .is_forced = request.force()});
+  const auto permit = co_await reconciler->await_turn();
   api::CordonResult result;
-  if (request.cordoned()) co_return result;
-  for (const auto& place : Names(request.places().begin(), request.places().end())) {
+  if (request.cordoned()) {
+    co_await take_cordons(reconciler->cluster, places, actor);
+    co_return result;
+  }
+  const auto after = uncordon.check();
+  reconciler->last_withdrawal = now();
+  co_await store_released(reconciler->cluster, after, actor);
+  for (const auto& [place, record] : after) {
+    if (record.cordoned())
+      throw Error(Error::kConflict, "{}", ledger::describe_holders(place, record));
     for (const auto& host : records_.hosts_in(place)) {
       if (records_.place(host).cordoned()) result.add_still_cordoned(host);
     }

@@ -1,7 +1,7 @@
 #include "control/requests/cordons.h"
 
 #include "control/requests/drain_request.h"
-#include "control/roll/roller.h"
+#include "control/roll/going_down.h"
 
 namespace gangway::control {
 namespace {
@@ -15,43 +15,43 @@ void check_not_draining(const Records& records, const std::string& place) {
   }
 }
 
-void check_no_command_runs(const Records& records, const std::string& place) {
-  for (const auto& [id, stored] : records.rolls.all()) {
-    for (const api::Roll::Rack& rack : stored.record.racks()) {
-      if (!is_open(stored.record) || rack.name() != place) continue;
-      const bool may_yet_reboot = stored.record.request().await_reboot() &&
-                                  rack.step() == api::Roll::Rack::BOOTING && rack.failure().empty();
-      if (!may_be_running(rack) && !may_yet_reboot) continue;
-      throw Error(
-          Error::kConflict,
-          "roll {1} may be switching {0} off; wait for it, or run `gangway rolls cancel {1}`",
-          place, id);
-    }
-  }
-}
-
 }  // namespace
 
-void check_cordons(const Records& records, const Names& places, bool cordoned) {
-  for (const std::string& place : places) {
-    check_place(records, place);
-    records.ledger.places.require_readable(place);
-    if (cordoned) continue;
-    check_not_draining(records, place);
-    check_no_command_runs(records, place);
-    const std::string& rack = records.rack_of(place);
-    if (records.place(rack).cordoned() && !places.contains(rack))
-      throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);
-  }
+void stage_place(const Records& records, etcd::Transaction& to, const std::string& place,
+                 const proto::PlaceRecord& record) {
+  records.ledger.places.put(to, place, records.ledger.places.revision(place), record);
 }
 
 void stage_cordon(const Records& records, etcd::Transaction& to, const std::string& place,
-                  bool cordoned) {
-  const ledger::Ledger& ledger = records.ledger;
-  proto::PlaceRecord record = records.place(place);
-  if (cordoned && !record.cordoned()) record.set_cordoned_after(ledger.cache.revision());
-  record.set_cordoned(cordoned);
-  ledger.places.put(to, place, ledger.places.revision(place), record);
+                  const std::string& holder) {
+  stage_place(records, to, place,
+              ledger::take_cordon(records.place(place), holder, records.ledger.cache.revision()));
+}
+
+Uncordon::Uncordon(const Records& records, const Names& places, ledger::Release release)
+    : records_(records), release_(std::move(release)) {
+  for (const std::string& place : places) takings_[place] = records.place(place).takings();
+}
+
+std::map<std::string, proto::PlaceRecord> Uncordon::check() const {
+  std::map<std::string, proto::PlaceRecord> after;
+  for (const auto& [place, takings] : takings_) {
+    check_place(records_, place);
+    records_.ledger.places.require_readable(place);
+    check_not_draining(records_, place);
+    ledger::Release release = release_;
+    release.takings = takings;
+    release.going_down = why_going_down(records_, place);
+    after[place] = ledger::release_cordon(place, records_.place(place), release);
+    const std::string& rack = records_.rack_of(place);
+    if (records_.place(rack).cordoned() && !takings_.contains(rack))
+      throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);
+  }
+  return after;
+}
+
+void Uncordon::stage(etcd::Transaction& to) const {
+  for (const auto& [place, record] : check()) stage_place(records_, to, place, record);
 }
 
 }  // namespace gangway::control

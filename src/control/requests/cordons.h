@@ -1,14 +1,30 @@
+// Applies ledger/rules/cordons.h to the stored places. Loop only.
 #pragma once
 
 #include "control/records.h"
+#include "ledger/rules/cordons.h"
 
 namespace gangway::control {
 
-// Throws unless all of these racks and hosts can be cordoned, or uncordoned.
-void check_cordons(const Records& records, const Names& places, bool cordoned);
-
-// Adds a write of the place's record, even if that changes nothing.
+void stage_place(const Records& records, etcd::Transaction& to, const std::string& place,
+                 const proto::PlaceRecord& record);
 void stage_cordon(const Records& records, etcd::Transaction& to, const std::string& place,
-                  bool cordoned);
+                  const std::string& holder);
+
+// One request to lift the cordons of some racks and hosts. Make it before the request waits for
+// anything: it lifts only the cordons that it sees then.
+class Uncordon {
+ public:
+  Uncordon(const Records& records, const Names& places, ledger::Release release);
+
+  // The places' records afterwards. These two throw unless all of them may be changed.
+  std::map<std::string, proto::PlaceRecord> check() const;
+  void stage(etcd::Transaction& to) const;
+
+ private:
+  const Records& records_;
+  const ledger::Release release_;
+  std::map<std::string, uint64_t> takings_;  // by place
+};
 
 }  // namespace gangway::control

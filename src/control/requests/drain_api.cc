@@ -200,10 +200,14 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
   throw Error(Error::kUnknown, "the store has only just been found, and hosts may yet dispute it");
 }
 
-Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string actor) {
+Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor, std::function<void()> check_roll) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
+  const std::string holder = check_roll ? ledger::kRoll : actor;
+  const Names homes(request.return_to().begin(), request.return_to().end());
+  const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
   if (request.places().empty()) co_await reconciler->cluster.await_polled();
+  uncordon.check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   if (const std::string id = drain_of_request(records_, drain, request); !id.empty()) {
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
@@ -213,7 +217,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const Time asked = now();
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
-    const api::Plan plan = co_await plan_drain(request);
+    const api::Plan plan = co_await plan_drain(request, holder);
     if (!plan.deadline_obstacle().empty()) {
       throw Error(Error::kConflict,
                   "the drain would take about {}, and no cap of its own makes that {}: {}",
@@ -244,18 +248,19 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     id = drain_of_request(records_, drain, request);  // another with its id may have overtaken it
     if (!id.empty()) return {};
+    if (check_roll) check_roll();
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
-      // Without a write there would be no event, by which a repeat finds the drain.
-      if (same == nullptr || !records_.place(place).cordoned() || request.request_id() != 0)
-        stage_cordon(records_, transaction, place, /*cordoned=*/true);
+      if (check_roll) {
+        stage_place(records_, transaction, place, ledger::retake_cordon_for_roll(records_.place(place), ledger_.cache.revision()));
+      } else {
+        stage_cordon(records_, transaction, place, holder);
+      }
     }
-    const Names homes(request.return_to().begin(), request.return_to().end());
-    check_cordons(records_, homes, /*cordoned=*/false);
-    for (const auto& place : homes) stage_cordon(records_, transaction, place, /*cordoned=*/false);
+    uncordon.stage(transaction);
     id = (same != nullptr ? same : &drain)->gang().id();
     Event event{actor, "drain", listed(subjects_of(drain)), id, describe_start(drain)};
     if (same == nullptr) {
@@ -271,6 +276,9 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
       ledger_.drains.put(transaction, id, revision, record);
       return event;
     }
+    // A repeat finds the drain by this event.
+    const auto is_cordoned = [&](const std::string& place) { return records_.place(place).cordoned(); };
+    if (request.request_id() == 0 && homes.empty() && std::ranges::all_of(drain.places(), is_cordoned)) return {};
     event.kind = homes.empty() ? "cordon" : "uncordon";
     event.text = homes.empty() ? "takes no more guests" : "takes guests again";
     event.request_id = request.request_id();
@@ -280,11 +288,13 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   co_return co_await confirmed_progress(id);
 }
 
-Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
+Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view holder) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
   co_await cluster.await_polled();
+  const Names homes(request.return_to().begin(), request.return_to().end());
+  Uncordon(records_, homes, {.holder = std::string(holder), .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_missing_guests_have_gone(cluster, drain);
   const Time asked = now();

@@ -3,6 +3,7 @@
 #include "control/drain/shutdowns.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
+#include "control/roll/going_down.h"
 #include "control/roll/roller.h"
 #include "ledger/rules/domains.h"
 
@@ -132,7 +133,7 @@ Roll new_roll(const api::RollRequest& request, const std::string& actor) {
 void stage_removal_of_oldest(const Records& records, etcd::Transaction& transaction) {
   std::map<etcd::Revision, std::string> ended;
   for (const auto& [id, stored] : records.rolls.all()) {
-    if (!is_open(stored.record)) ended[stored.revision] = id;
+    if (!is_open(stored.record) && racks_going_down(records, stored.record).empty()) ended[stored.revision] = id;
   }
   if (ended.size() >= kEndedRollsKept)
     records.rolls.erase(transaction, ended.begin()->second, ended.begin()->first);
@@ -209,10 +210,10 @@ Task<Roll> RollApi::advance(api::AdvanceRoll request, std::string actor) {
   co_return with_open_drains(roller.roll());
 }
 
-Task<Roll> RollApi::cancel(api::RollId request, std::string actor) {
+Task<Roll> RollApi::cancel(api::CancelRoll request, std::string actor) {
   co_await coordinator_.confirmed_reconciler();
   Roller roller(coordinator_, request.id(), actor);
-  co_await roller.cancel();
+  co_await roller.cancel(request.ended());
   co_return with_open_drains(roller.roll());
 }
 

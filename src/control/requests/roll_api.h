@@ -13,7 +13,7 @@ class RollApi {
   Task<api::RollPlan> plan(api::RollRequest request);
   Task<api::Roll> start(api::RollRequest request, std::string actor);
   Task<api::Roll> advance(api::AdvanceRoll request, std::string actor);
-  Task<api::Roll> cancel(api::RollId request, std::string actor);
+  Task<api::Roll> cancel(api::CancelRoll request, std::string actor);
   api::Roll get(const std::string& id) const;
   api::RollList list() const;
 

@@ -1,6 +1,5 @@
 #include "control/requests/route_request.h"
 
-#include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/guest_state.h"
 #include "ledger/rules/domains.h"
@@ -68,7 +67,6 @@ std::string present_name(const Records& records, const proto::MoveRecord& move) 
 }
 
 Routes routes_of_return(const Records& records, const Names& places) {
-  check_cordons(records, places, /*cordoned=*/false);
   Routes routes;
   for (const std::string& place : places) {
     for (const std::string& drain : last_drains_of(records, place)) {

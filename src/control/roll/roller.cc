@@ -1,10 +1,10 @@
 #include "control/roll/roller.h"
 
 #include "control/drain/report.h"
-#include "control/requests/cluster_api.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
+#include "control/roll/going_down.h"
 #include "control/roll/hosts_back.h"
 #include "control/roll/staging_ahead.h"
 
@@ -87,7 +87,7 @@ Task<> Roller::take_over(api::RollRequest request) {
     const bool has_failed = !rack.failure().empty();
     if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
       set_step(rack, Rack::BOOTING);
-    } else if (may_be_running(rack) && !has(request.rerun(), rack.name())) {
+    } else if (ledger::may_be_running(rack) && !has(request.rerun(), rack.name())) {
       throw Error(
           Error::kConflict,
           "roll {1} cannot know whether its command for {0} has ended. Make sure that it "
@@ -109,18 +109,31 @@ Task<> Roller::take_over(api::RollRequest request) {
   co_await save(listed(request.racks()), is_new ? "" : "goes on");
 }
 
-Task<> Roller::cancel() {
-  if (!is_open(roll_)) co_return;
-  co_await cancel_stagings(coordinator_, roll_, actor_);
-  roll_.set_state(Roll::CANCELLED);
-  co_await save(listed(roll_.request().racks()), "cancelled");
+Task<> Roller::cancel(bool has_ended) {
+  if (is_open(roll_)) {
+    co_await cancel_stagings(coordinator_, roll_, actor_);
+    roll_.set_state(Roll::CANCELLED);
+    co_await save(listed(roll_.request().racks()), "cancelled");
+  }
+  if (!has_ended) co_return;
+  const Names in_doubt = racks_going_down(cluster_.records, roll_);
+  for (const std::string& name : in_doubt) {
+    Rack& rack = rack_named(name);
+    rack.set_failure("the roll was cancelled, and its command has ended");
+    rack.clear_boots();
+    co_await save(name, "its command has ended, and no host is yet to go down");
+  }
 }
 
 Task<> Roller::advance(api::AdvanceRoll request) {
-  if (!is_open(roll_)) co_return;
-  if (request.runner() == 0 || request.runner() != roll_.request().runner())
+  const bool is_latest = request.runner() != 0 && request.runner() == roll_.request().runner();
+  if (!is_latest && !is_open(roll_)) co_return;
+  if (!is_latest)
     throw Error(Error::kConflict, "another `gangway roll` has taken over roll {}", roll_.id());
-  for (const auto& outcome : request.outcomes()) co_await note_outcome(outcome);
+  // A cancelled roll's commands run on, and hold their racks until they are known to have ended.
+  for (const auto& outcome : request.outcomes()) {
+    if (is_open(roll_) || outcome.step() == Rack::RUNNING) co_await note_outcome(outcome);
+  }
 
   const auto is_at = [&](const Rack& rack, Rack::Step step) {
     return roll_.state() == Roll::RUNNING && rack.step() == step;
@@ -191,6 +204,10 @@ Task<> Roller::start_next_racks() {
   }
   Rack& first = rack_named(next.places(0));
   first.set_since_unix_ms(roll_.changed_unix_ms());
+  for (const std::string& name : next.places()) {
+    const std::string why = why_going_down(cluster_.records, name);
+    if (!why.empty()) co_return co_await wait_or_stop(first, kPatience, Roll::REFUSED, why);
+  }
   proto::DrainRecord all;
   *all.mutable_places() = next.places();
   const Time asked = now();
@@ -204,7 +221,10 @@ Task<> Roller::start_next_racks() {
     co_return co_await stop(first, Roll::WINDOW, why);
   const Names names(next.places().begin(), next.places().end());
   for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
-  co_await save("", "", names);
+  const StageMore cordon = [&](etcd::Transaction& to) {
+    for (const std::string& name : names) stage_cordon(cluster_.records, to, name, ledger::kRoll);
+  };
+  co_await save_with("", "", cordon);
 }
 
 // The racks that are done correct a plan that is too short.
@@ -242,7 +262,8 @@ Task<> Roller::start_drain(Rack& rack) {
   }
   api::Drain drain;
   DrainApi drains(coordinator_);
-  if (const auto error = co_await try_await(drains.start_drain(request, actor_), drain)) {
+  const std::function<void()> check = [this] { check_unchanged(); };
+  if (const auto error = co_await try_await(drains.start_drain_for(request, actor_, check), drain)) {
     if (error->kind() == Error::kUnknown) throw Error(*error);
     const Duration patience = error->kind() == Error::kConflict ? kPatience : 0s;
     co_return co_await wait_or_stop(rack, patience, Roll::REFUSED, error->what());
@@ -305,11 +326,24 @@ Task<> Roller::await_hosts(Rack& rack) {
 Task<> Roller::reopen(Rack& rack) {
   if (roll_.request().return_guests() || !rack.drain().empty())
     co_return co_await follow_drain(rack);
-  api::Cordon request;
-  request.add_places(rack.name());
-  request.set_cordoned(false);
-  co_await ClusterApi(coordinator_).cordon(request, actor_);
-  co_await enter(rack, Rack::DONE, "is done");
+  // Its own cordon is the roll's to lift, whoever has taken another meanwhile.
+  const auto uncordon = [&] {
+    return Uncordon(cluster_.records, {rack.name()}, {.holder = ledger::kRoll});
+  };
+  const Names hosts = cluster_.records.hosts_in(rack.name());
+  const proto::DrainRecord* other = hosts.empty() ? nullptr : cluster_.records.drain_of(*hosts.begin());
+  if (other != nullptr && has(other->places(), rack.name())) {
+    const std::string why = fmt::format("drain {} is emptying it again", other->gang().id());
+    co_return co_await wait_or_stop(rack, kPatience, Roll::REFUSED, why);
+  }
+  *rack.mutable_cordoned_for() = uncordon().check().at(rack.name()).holders();
+  set_step(rack, Rack::DONE);
+  const StageMore lift = [&](etcd::Transaction& to) { uncordon().stage(to); };
+  std::string text = "is done";
+  if (!rack.cordoned_for().empty()) text += ", and stays cordoned for " + listed(rack.cordoned_for());
+  co_await save_with(rack.name(), text, lift);
+  if (!cluster_.records.place(rack.name()).cordoned())
+    cluster_.term.announce({actor_, "uncordon", rack.name(), "", "takes guests again"});
 }
 
 Roll::Rack& Roller::rack_named(const std::string& name) {
@@ -345,19 +379,22 @@ Task<> Roller::stop(Rack& rack, Roll::Cause cause, std::string reason) {
   co_await save(rack.name(), "stopped: " + reason);
 }
 
+void Roller::check_unchanged() const {
+  if (stored_roll(cluster_.records, roll_.id()).SerializeAsString() != stored_)
+    throw Error(Error::kUnknown, "roll {} has just changed; try again", roll_.id());
+}
+
 // It takes its turn, so an uncordon either sees the new step or is seen by the next check.
-Task<> Roller::save(std::string subject, std::string text, Names cordons) {
+Task<> Roller::save_with(std::string subject, std::string text, StageMore stage_more) {
   roll_.set_changed_unix_ms(unix_ms());
   Roll record = roll_;
   for (Rack& rack : *record.mutable_racks()) rack.clear_waiting_for();
   const auto permit = co_await reconciler_->await_turn();
   const Records& records = cluster_.records;
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    if (stored_roll(records, roll_.id()).SerializeAsString() != stored_)
-      throw Error(Error::kUnknown, "roll {} has just changed; try again", roll_.id());
+    check_unchanged();
     records.rolls.put(transaction, roll_.id(), records.rolls.revision(roll_.id()), record);
-    for (const std::string& rack : cordons)
-      stage_cordon(records, transaction, rack, /*cordoned=*/true);
+    if (stage_more) stage_more(transaction);
     if (text.empty()) return {};
     return Event{actor_, "roll", subject, "", text};
   });

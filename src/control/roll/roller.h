@@ -8,11 +8,6 @@ namespace gangway::control {
 
 inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::STOPPED; }
 
-// Whether the administrator's command may be switching the rack off at this moment.
-inline bool may_be_running(const api::Roll::Rack& rack) {
-  return rack.step() == api::Roll::Rack::RUNNING && rack.failure().empty();
-}
-
 // Throws Error::kNotFound.
 const api::Roll& stored_roll(const Records& records, const std::string& id);
 
@@ -24,7 +19,7 @@ class Roller {
 
   Task<> take_over(api::RollRequest request);
   Task<> advance(api::AdvanceRoll request);
-  Task<> cancel();
+  Task<> cancel(bool has_ended);  // as in api::CancelRoll
   const api::Roll& roll() const { return roll_; }
 
  private:
@@ -46,8 +41,11 @@ class Roller {
   Task<> enter(Rack& rack, Rack::Step step, std::string text = "");
   Task<> wait_or_stop(Rack& rack, Duration patience, api::Roll::Cause cause, std::string reason);
   Task<> stop(Rack& rack, api::Roll::Cause cause, std::string reason);
-  Task<> save(std::string subject, std::string text,
-              Names cordons = {});  // no event without a text
+  // There is no event without a text. `stage_more` adds to the same transaction.
+  using StageMore = std::function<void(etcd::Transaction&)>;
+  Task<> save(std::string subject, std::string text) { return save_with(std::move(subject), std::move(text), nullptr); }
+  Task<> save_with(std::string subject, std::string text, StageMore stage_more);
+  void check_unchanged() const;
 
   Coordinator& coordinator_;
   const std::shared_ptr<Reconciler> reconciler_ = coordinator_.reconciler();

@@ -44,6 +44,7 @@ class Client {
   Task<proto::HostAssignments> assignments();
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<proto::StagingAccess> check_staging(std::string gang, std::string guest);
+  Task<> check_shutdown(proto::CheckShutdown question);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<proto::NovaKeeper> nova_keeper(std::string uuid);

@@ -56,6 +56,7 @@ class Ledger {
   Table<proto::NovaMigration> nova{cache, "nova"};                        // by UUID
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
+  Table<proto::GroupRecord> groups{cache, "groups"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
   // Only kFormerStore and the three keys after it: see control/requests/accepted_store.h.
   Table<proto::StoreMark> former{cache, "former"};

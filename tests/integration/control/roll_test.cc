@@ -105,7 +105,8 @@ TEST_F(RollTest, ItsStagingIsCancelledWithItAndCanBeLeftOut) {
       co_await advance();
       const Names& open = coordinator().records().open_stagings();
       EXPECT_EQ(open.empty(), without);
-      api::RollId id;
+      api::CancelRoll id;
+      id.set_ended(true);
       id.set_id(roll_.id());
       co_await rolls().cancel(id, "ada");
       co_await eventually([&] { return open.empty(); });

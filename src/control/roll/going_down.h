@@ -1,0 +1,13 @@
+// The racks that a roll's command may be switching off. Rolls that were cancelled count too.
+#pragma once
+
+#include "control/records.h"
+
+namespace gangway::control {
+
+Names racks_going_down(const Records& records, const api::Roll& roll);
+Names racks_going_down(const Records& records);
+// Names the roll, and what ends the doubt. Empty if the rack is not among those.
+std::string why_going_down(const Records& records, const std::string& rack);
+
+}  // namespace gangway::control

@@ -1,0 +1,76 @@
+#include "ledger/rules/cordons.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+
+namespace gangway::ledger {
+namespace {
+
+std::set<std::string> holders_of(const proto::PlaceRecord& place) {
+  if (!place.cordoned()) return {};
+  if (place.holders().empty()) return {kUnnamed};
+  return {place.holders().begin(), place.holders().end()};
+}
+
+void set_holders(proto::PlaceRecord& place, const std::set<std::string>& holders) {
+  place.mutable_holders()->Assign(holders.begin(), holders.end());
+  place.set_cordoned(!holders.empty());
+}
+
+}  // namespace
+
+proto::PlaceRecord take_cordon(proto::PlaceRecord place, const std::string& holder,
+                               int64_t revision) {
+  std::set<std::string> holders = holders_of(place);
+  if (holders.empty()) place.set_cordoned_after(revision);
+  holders.insert(holder);
+  set_holders(place, holders);
+  place.set_takings(place.takings() + 1);
+  return place;
+}
+
+proto::PlaceRecord retake_cordon_for_roll(proto::PlaceRecord place, int64_t revision) {
+  if (place.cordoned() && place.holders().empty()) place.add_holders(kRoll);
+  return take_cordon(std::move(place), kRoll, revision);
+}
+
+proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord place,
+                                  const Release& release) {
+  if (!release.going_down.empty()) throw Error(Error::kConflict, "{}", release.going_down);
+  if (place.cordoned() && place.takings() != release.takings) {
+    throw Error(Error::kConflict,
+                "{} has been drained or cordoned again since this command was given, and stays "
+                "cordoned; see `gangway events`",
+                name);
+  }
+  std::set<std::string> holders = holders_of(place);
+  if (release.is_forced || place.holders().empty()) holders.clear();
+  holders.erase(release.holder);
+  holders.erase(kRoll);
+  if (release.holder != kRoll) holders.erase(kUnnamed);
+  set_holders(place, holders);
+  if (release.must_open && place.cordoned())
+    throw Error(Error::kConflict, "{}", describe_holders(name, place));
+  return place;
+}
+
+std::string describe_holders(const std::string& name, const proto::PlaceRecord& place) {
+  return fmt::format(
+      "{0} stays cordoned for {1}, who may be switching it off; they can uncordon it, or else run "
+      "`gangway uncordon {0} --force` once you know that their work is over",
+      name, fmt::join(place.holders(), " and "));
+}
+
+bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
+                       const std::function<std::string(const std::string&)>& boot_of) {
+  const auto lasts = [&](const api::Roll::Boot& boot) { return boot_of(boot.host()) == boot.id(); };
+  return may_be_running(rack) ||
+         (roll.request().await_reboot() && rack.step() == api::Roll::Rack::BOOTING &&
+          std::ranges::any_of(rack.boots(), lasts));
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,50 @@
+// The rules of cordons. They do no I/O.
+//
+// A place is cordoned for its holders: the administrators who have drained or cordoned it, by the
+// names on their certificates, and kRoll. It takes guests again once the last has let go. So whoever
+// was told "safe to switch off" can rely on that until they give it up.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "proto/ledger.pb.h"
+#include "proto/roll.pb.h"
+
+namespace gangway::ledger {
+
+// The holder for all rolls. They rely on a cordon only while may_be_going_down() is true, and
+// nobody lifts it then. At other times anybody may.
+inline constexpr char kRoll[] = "(a roll)";
+// The holder of a cordon that was stored without any. Each administrator counts as this one.
+inline constexpr char kUnnamed[] = "(an administrator)";
+
+proto::PlaceRecord take_cordon(proto::PlaceRecord place, const std::string& holder,
+                               int64_t revision);
+// For a rack that the roll has cordoned before. A cordon without holders is then its own.
+proto::PlaceRecord retake_cordon_for_roll(proto::PlaceRecord place, int64_t revision);
+
+struct Release {
+  std::string holder;
+  uint64_t takings = 0;    // the place's, when the request arrived
+  bool is_forced = false;  // for all holders
+  bool must_open = false;  // guests are to enter, so no holder may remain
+  std::string going_down;  // why a roll may be switching the place off, or empty
+};
+// Throws Error::kConflict if nothing may change.
+proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord place,
+                                  const Release& release);
+// For whom the place is cordoned, and what lifts that.
+std::string describe_holders(const std::string& name, const proto::PlaceRecord& place);
+
+// Whether the administrator's command may be running at this moment.
+inline bool may_be_running(const api::Roll::Rack& rack) {
+  return rack.step() == api::Roll::Rack::RUNNING && rack.failure().empty();
+}
+// Whether that is so, or the command has ordered a reboot that has yet to happen. Neither ends with
+// the roll. `boot_of` gives a host's registered boot id.
+bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
+                       const std::function<std::string(const std::string&)>& boot_of);
+
+}  // namespace gangway::ledger

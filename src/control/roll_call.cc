@@ -25,8 +25,10 @@ Task<RollCall> call_roll(ClusterView& cluster, Names hosts) {
     }
     const auto take = [&](const std::string& rack, const proto::LastWork& reply) {
       for (const proto::LastWork::Running& each : reply.running()) {
-        if (has(questions[rack].hosts(), each.host()))
-          roll.running[each.host()] = {each.instances().begin(), each.instances().end()};
+        if (!has(questions[rack].hosts(), each.host())) continue;
+        roll.running[each.host()] = {each.instances().begin(), each.instances().end()};
+        roll.qemu[each.host()] = excerpt(each.qemu());
+        roll.going_down[each.host()] = excerpt(each.going_down());
       }
     };
     co_await cluster.racks.ask_each<proto::LastWork>("", questions, kTimeout, take);

@@ -35,7 +35,7 @@ struct LeavingGuest {
   double work = 0;
   std::string no_place;        // why it has none
   bool may_fit_later = false;  // a host is only unreachable, a disk full, or a restart under way
-  bool cannot_move = false;  // as in Plan::Step
+  bool cannot_move = false;    // as in Plan::Step
   std::string pause_unfit;     // why its pause cannot fit, if it cannot
   std::optional<Time> pause_unfit_since;
 

@@ -43,7 +43,9 @@ class Roller {
   Task<> stop(Rack& rack, api::Roll::Cause cause, std::string reason);
   // There is no event without a text. `stage_more` adds to the same transaction.
   using StageMore = std::function<void(etcd::Transaction&)>;
-  Task<> save(std::string subject, std::string text) { return save_with(std::move(subject), std::move(text), nullptr); }
+  Task<> save(std::string subject, std::string text) {
+    return save_with(std::move(subject), std::move(text), nullptr);
+  }
   Task<> save_with(std::string subject, std::string text, StageMore stage_more);
   void check_unchanged() const;
 

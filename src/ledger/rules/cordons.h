@@ -1,8 +1,8 @@
 // The rules of cordons. They do no I/O.
 //
 // A place is cordoned for its holders: the administrators who have drained or cordoned it, by the
-// names on their certificates, and kRoll. It takes guests again once the last has let go. So whoever
-// was told "safe to switch off" can rely on that until they give it up.
+// names on their certificates, and kRoll. It takes guests again once the last has let go. So
+// whoever was told "safe to switch off" can rely on that until they give it up.
 #pragma once
 
 #include <functional>

@@ -111,7 +111,8 @@ Task<Response> Service::answer_change(const Request& request) {
   if (request.sent_after < latest && request.sent_after + kPromptRequest < now()) {
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   }
-  last_change_ = now();
+  // A roll asks five times a second, and its racks refuse by themselves what would undo its steps.
+  if (!request.path().ends_with("/advance") && !request.path().ends_with("plans")) last_change_ = now();
   co_return co_await routes_.answer(request);
 }
 

@@ -102,6 +102,7 @@ api::DrainRequest request_for(const DrainOptions& options) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   }
   if (options.deadline) request.set_deadline_seconds(to_seconds(parse_window(*options.deadline)));
+  if (options.deadline) request.set_deadline_unix_ms(end_unix_ms(*options.deadline));
   request.set_reason(options.reason);
   request.set_dedup(kDedup.at(options.dedup));
   request.set_compress(options.compress == "auto");

@@ -70,6 +70,8 @@ std::string describe_plan(const api::RollPlan& plan) {
     racks.add({rack.name(), std::to_string(rack.guests()), format_bytes(rack.memory_bytes())});
     for (const std::string& obstacle : rack.obstacles())
       notes += fmt::format("The roll would stop at {}. {}.\n", rack.name(), obstacle);
+    if (!rack.shut_down().empty())
+      notes += fmt::format("In {}, these cannot move, and would be asked to shut down: {}.\n", rack.name(), joined(rack.shut_down()));
     if (!rack.inactive_domains().empty())
       notes += fmt::format("Shut off, and not moved: {}.\n", joined(rack.inactive_domains()));
   }

@@ -27,4 +27,9 @@ Duration parse_window(const std::string& text, std::time_t from) {
   }
 }
 
+int64_t end_unix_ms(const std::string& text) {
+  const std::time_t from = std::time(nullptr);
+  return is_time_of_day(text) ? from * 1000 + parse_window(text, from) / 1ms : 0;
+}
+
 }  // namespace gangway::cli

@@ -61,7 +61,7 @@ Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::Dra
     if (!guest.definition().has_libvirt() || !racks_.live(guest.owner())) continue;
     const auto answer = answers.find(guest.owner());
     if (answer == answers.end() || !answer->second.error().empty()) {
-      reasons[name] = "its host has not said whether it can be moved";
+      reasons[name] = kUnanswered;
       continue;
     }
     const proto::LibvirtDomain& domain = guest.definition().libvirt();

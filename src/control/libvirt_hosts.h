@@ -8,6 +8,8 @@ namespace gangway::control {
 // Puts questions to the hosts' libvirts, through their racks' leaders. Loop only.
 class LibvirtHosts {
  public:
+  static constexpr char kUnanswered[] = "its host has not said whether it can be moved";
+
   LibvirtHosts(Records& records, RackLinks& racks) : records_(records), racks_(racks) {}
 
   // One host's answer to each of these needs. Nothing if it does not answer.

@@ -27,8 +27,7 @@ Task<RollCall> call_roll(ClusterView& cluster, Names hosts) {
       for (const proto::LastWork::Running& each : reply.running()) {
         if (!has(questions[rack].hosts(), each.host())) continue;
         roll.running[each.host()] = {each.instances().begin(), each.instances().end()};
-        roll.qemu[each.host()] = excerpt(each.qemu());
-        roll.going_down[each.host()] = excerpt(each.going_down());
+        (roll.systems[each.host()] = each).clear_instances();
       }
     };
     co_await cluster.racks.ask_each<proto::LastWork>("", questions, kTimeout, take);

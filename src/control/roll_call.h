@@ -9,8 +9,8 @@ namespace gangway::control {
 struct RollCall {
   bool runs(const proto::GuestRecord& guest) const;
 
-  std::map<std::string, std::set<uint32_t>> running;    // for each host that has answered
-  std::map<std::string, std::string> qemu, going_down;  // likewise, as in proto::LastWork::Running
+  std::map<std::string, std::set<uint32_t>> running;        // for each host that has answered
+  std::map<std::string, proto::LastWork::Running> systems;  // likewise, without the instances
 };
 Task<RollCall> call_roll(ClusterView& cluster, Names hosts);  // loop only
 

@@ -1,5 +1,7 @@
 #include "control/store_quorum.h"
 
+#include <absl/strings/ascii.h>
+
 #include "control/reserves.h"
 #include "control/roll/going_down.h"
 #include "proto/rack.pb.h"
@@ -25,6 +27,16 @@ bool shares_a_kernel(const proto::ControlSettings& control, const proto::HostRec
   return (!host.boot_id().empty() && control.boot_id() == host.boot_id()) ||
          std::ranges::any_of(control.housemates(),
                              [&](const auto& mate) { return mate.host() == host.name(); });
+}
+
+// "R-01" and "r1" both become "r1".
+std::string plain_spelling(std::string_view name) {
+  std::string plain;
+  for (const char each : name) {
+    const bool leads_number = each == '0' && (plain.empty() || !absl::ascii_isdigit(plain.back()));
+    if (absl::ascii_isalnum(each) && !leads_number) plain += absl::ascii_tolower(each);
+  }
+  return plain;
 }
 
 struct Pings {
@@ -83,7 +95,11 @@ bool StoreQuorum::is_in(const Places& places, const std::string& name,
                         const std::string& address) const {
   // A member may be given by a DNS name, and its control host by an IP address.
   const proto::ControlSettings& control = value_at(records_.settings.all(), name).record;
-  return places.racks.contains(control.rack()) ||
+  const auto may_be_meant = [&](const std::string& rack) {
+    return !control.rack().empty() && records_.hosts_in(control.rack()).empty() &&
+           plain_spelling(rack) == plain_spelling(control.rack());
+  };
+  return places.racks.contains(control.rack()) || std::ranges::any_of(places.racks, may_be_meant) ||
          std::ranges::any_of(places.hosts, [&](const std::string& host) {
            const proto::HostRecord& record = *records_.ledger.hosts.find(host);
            const std::string& own = record.address();
@@ -94,10 +110,21 @@ bool StoreQuorum::is_in(const Places& places, const std::string& name,
          });
 }
 
+// A member of an operator's own etcd may have any name, and is then known by its address.
+Names StoreQuorum::control_hosts_of(const std::string& member) const {
+  Names found{member};
+  for (const auto& [name, control] : records_.settings.all()) {
+    if (is_same_machine(members_.at(member), control.record.address())) found.insert(name);
+  }
+  return found;
+}
+
 Names StoreQuorum::members_in(const Places& places) const {
   Names found;
   for (const auto& [member, address] : members_) {
-    if (is_in(places, member, address)) found.insert(member);
+    for (const std::string& name : control_hosts_of(member)) {
+      if (is_in(places, name, address)) found.insert(member);
+    }
   }
   return found;
 }
@@ -169,10 +196,13 @@ std::string StoreQuorum::why_needed(const proto::DrainRecord& drain, Time since)
 std::string StoreQuorum::why_members_are_needed(const Places& own, const Places& drained) const {
   const Names own_members = members_in(own);
   const Names drained_members = members_in(drained);
-  Names unplaced = unplaced_hosts();
-  std::erase_if(unplaced, [&](const std::string& name) {
-    return !members_.contains(name) || own_members.contains(name);
-  });
+  const Names hosts = unplaced_hosts();
+  Names unplaced;
+  for (const auto& [member, address] : members_) {
+    for (const std::string& name : control_hosts_of(member)) {
+      if (hosts.contains(name) && !own_members.contains(member)) unplaced.insert(member);
+    }
+  }
   if (own_members.empty() && (own.racks.empty() || unplaced.empty())) return "";
 
   std::string others;

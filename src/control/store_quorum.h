@@ -31,6 +31,7 @@ class StoreQuorum {
   Places leaving() const;
   bool is_of_another_machine(const std::string& name) const;
   bool is_in(const Places& places, const std::string& name, const std::string& address) const;
+  Names control_hosts_of(const std::string& member) const;
   Names members_in(const Places& places) const;
   Names daemons_in(const Places& places) const;
   Names unplaced_hosts() const;

@@ -148,8 +148,8 @@ void Service::list_logs(proto::LastWork& into) const {
   for (const auto& log : vault_.logs()) {
     const bool is_open = std::ranges::count(view.gangs(), log->gang(), &proto::Gang::id) != 0;
     if (!is_open && view.cap_bits_per_second() != 0) continue;
-    // A staging keeps no host from being switched off.
-    if (staging_disk_.owns(*log) || member_.is_staging(log->gang())) continue;
+    // A staging keeps no host from being switched off, until a drain has adopted it.
+    if (member_.is_staging(log->gang()) || (!is_open && staging_disk_.owns(*log))) continue;
     const auto entry = entries_.find(log->gang());
     const replication::Writer* writer =
         entry != entries_.end() ? entry->second->session->idle_writer_of(*log) : nullptr;

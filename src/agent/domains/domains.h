@@ -30,7 +30,7 @@ class Domains {
   Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
   Task<> list_unmovable(proto::LibvirtAnswer& answer);
   Task<> list_domains(proto::LibvirtAnswer& answer);
-  Task<proto::Done> shut_down(std::string uuid);
+  Task<proto::Done> shut_down(proto::ShutDownDomain request);
   Task<proto::Done> label(proto::LabelDomain labels);
   Task<> list_entries(proto::ExaminedHost& answer);
   Task<proto::Done> define(proto::DefineDomain request);

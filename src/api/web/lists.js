@@ -1,4 +1,4 @@
-// The latest roll, the guests that need attention, and the events.
+// The open rolls or else the latest, the guests that need attention, and the events.
 import {byId, count, element} from './parts.js';
 
 const STEPS = {RUNNING: 'running the command', BOOTING: 'waiting for its hosts'};
@@ -8,16 +8,23 @@ function drawRows(id, rows) {
   byId(id).replaceChildren(...rows.map(row => element('tr', '', ...row.map(cell => element('td', '', cell)))));
 }
 
+function titleOf(roll) {
+  const done = roll.racks.filter(rack => rack.step === 'DONE').length;
+  return `Roll ${roll.id}: ${done} of ${roll.racks.length} racks done, in ${count(roll.moves.committed)} moves`;
+}
+const toneOf = roll => ({RUNNING: 'leaving', DONE: 'entering'}[roll.state] ?? 'bad');
+const stateOf = roll => roll.state === 'STOPPED' ? `Stopped at ${roll.stopped_because}` : roll.state.toLowerCase();
+
 export function drawRoll(rolls) {
-  const roll = rolls.findLast(each => ['RUNNING', 'STOPPED'].includes(each.state)) ?? rolls.at(-1);
+  const open = rolls.filter(each => ['RUNNING', 'STOPPED'].includes(each.state));
+  const roll = open.pop() ?? rolls.at(-1);
   byId('roll').hidden = !roll;
   if (!roll) return;
-  const done = roll.racks.filter(rack => rack.step === 'DONE').length;
-  byId('roll-title').textContent =
-      `Roll ${roll.id}: ${done} of ${roll.racks.length} racks done, in ${count(roll.moves.committed)} moves`;
-  byId('roll-state').className = {RUNNING: 'leaving', DONE: 'entering'}[roll.state] ?? 'bad';
-  byId('roll-state').textContent =
-      roll.state === 'STOPPED' ? `Stopped at ${roll.stopped_because}` : roll.state.toLowerCase();
+  byId('roll-title').textContent = titleOf(roll);
+  byId('roll-state').className = toneOf(roll);
+  byId('roll-state').textContent = stateOf(roll);
+  byId('other-rolls').replaceChildren(...open.map(
+      each => element('p', 'legend', element('span', toneOf(each), `${titleOf(each)}. ${stateOf(each)}`))));
   byId('roll-racks').replaceChildren(...roll.racks.map(rack => element(
       'span', rack.failure ? 'bad' : {WAITING: 'idle', DONE: 'entering'}[rack.step] ?? 'leaving',
       `${rack.name}: ${STEPS[rack.step] ?? rack.step.toLowerCase()}`)));

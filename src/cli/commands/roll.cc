@@ -47,6 +47,7 @@ api::RollRequest roll_request_for(const Options& options) {
   *request.mutable_drain() = request_for(options);
   request.set_at_once(options.at_once);
   if (options.until) request.set_until_seconds(to_seconds(parse_window(*options.until)));
+  if (options.until) request.set_until_unix_ms(end_unix_ms(*options.until));
   request.set_host_timeout_seconds(to_seconds(parse_duration(options.host_timeout)));
   if (request.host_timeout_seconds() == 0)
     throw Error(Error::kInvalid, "--host-timeout must not be 0");

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/drain/losses.h"
+#include "control/requests/route_request.h"
 
 namespace gangway::control {
 namespace {
@@ -87,8 +88,14 @@ Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
     if (drain.record.state() == proto::DrainRecord::FINISHED && sort_of(drain.record) == sort)
       finished.emplace_back(drain.revision, id);
   }
-  if (finished.size() <= (sort == Sort::kTrial ? kTrialMovesKept : kFinishedDrainsKept)) co_return;
-  const auto [revision, oldest] = std::ranges::min(finished);
+  const size_t kept = sort == Sort::kTrial ? kTrialMovesKept : kFinishedDrainsKept;
+  std::ranges::sort(finished);
+  finished.resize(finished.size() - std::min(kept, finished.size()));
+  const auto spare = std::ranges::find_if(finished, [&](const auto& each) {
+    return !awaits_return(cluster.records, *cluster.ledger.drains.find(each.second));
+  });
+  if (spare == finished.end()) co_return;
+  const auto [revision, oldest] = *spare;
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
   cluster.ledger.drains.erase(transaction, oldest, revision);

@@ -25,8 +25,9 @@ constexpr Duration kNovaPollInterval = 1s;
 // unless the drain cannot succeed anyway.
 bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
   const ClusterView& cluster = state.cluster;
-  return std::ranges::any_of(evidence.off, [&](const std::string& host) {
-    return !cluster.fencing.stays_off(host) &&
+  return std::ranges::any_of(evidence.survey.answers, [&](const auto& each) {
+    const auto& [host, answer] = each;
+    return answer.kind == HostAnswer::kOff && !cluster.fencing.stays_off(host) &&
            (cluster.ledger.power.revision(host) <= state.record.started_after() ||
             !why_a_domain_is_left(cluster, state.record).empty() ||
             !progress_of(state, state.record).lost().empty());
@@ -110,13 +111,14 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
   const Time deadline = now() + kHostsWait;
   for (Duration rest = kFirstHostsPoll;; rest = std::min(2 * rest, kHostsPollInterval)) {
     SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
-    co_await ask_about_spare_copies(cluster_, state_.record, evidence);
-    const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
-    state_.awaited_on_hosts = in_libvirt.empty()
-                                  ? why_logs_are_needed(cluster_, state_.record, evidence.logs)
-                                  : "libvirt: " + in_libvirt;
-    if (state_.awaited_on_hosts.empty() && why_not_emptied(cluster_.records, state_.record).empty())
-      state_.awaited_on_hosts = why_spare_copy_may_live(evidence);
+    // Paused copies are not worth a wait if the drain cannot end as safe anyway.
+    if (!evidence.with_spare_copies.empty() && !why_not_emptied(cluster_.records, state_.record).empty()) {
+      state_.awaited_on_hosts.clear();
+      co_return evidence;
+    }
+    std::string in_use = why_hosts_are_in_use(cluster_, state_.record, evidence);
+    if (!in_use.empty() && evidence.with_spare_copies.empty()) in_use.insert(0, "libvirt: ");
+    state_.awaited_on_hosts = in_use.empty() ? why_logs_are_needed(cluster_, state_.record, evidence.logs) : in_use;
     const std::string in_nova = awaited_nova_task(cluster_.records, state_.record, evidence);
     if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = in_nova;
     if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
@@ -135,8 +137,7 @@ Task<> Closer::close() {
       {cluster_, state_.record, state_.entered, state_.began, state_.is_taken_up_late});
   const SafetyEvidence evidence = co_await wait_for_hosts();
   if (definitions_.step()) co_return;  // the hosts may have only just listed some
-  std::string on_hosts = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
-  if (on_hosts.empty()) on_hosts = why_spare_copy_may_live(evidence);
+  const std::string on_hosts = why_hosts_are_in_use(cluster_, state_.record, evidence);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
@@ -158,7 +159,7 @@ Task<> Closer::close() {
       std::ranges::all_of(hosts_to_be_sure_of(cluster_.records, record), [&](auto& host) {
         return cluster_.ledger.unreadable_record_about(host).empty() &&
                (cluster_.inventory.knows(host) ||
-                (evidence.off.contains(host) && cluster_.fencing.stays_off(host)));
+                (evidence.survey.of(host).kind == HostAnswer::kOff && cluster_.fencing.stays_off(host)));
       });
   record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
                     : empty && is_sure ? proto::DrainRecord::DRAINED

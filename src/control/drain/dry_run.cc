@@ -11,6 +11,7 @@
 #include "control/drain/shutdowns.h"
 #include "control/requests/accepted_store.h"
 #include "control/reserves.h"
+#include "ledger/rules/domains.h"
 #include "ledger/rules/huge_pages.h"
 
 namespace gangway::control {
@@ -58,12 +59,11 @@ std::string why_replica_stays(const ClusterView& cluster, const proto::DrainReco
 // which has left meanwhile.
 std::string why_plan_is_incomplete(const ClusterView& cluster, const std::string& host,
                                    const SafetyEvidence& evidence) {
-  const Inventory& inventory = cluster.inventory;
-  if (!cluster.records.may_run_domains(host) || !cluster.racks.live(host)) return "";
-  if (!inventory.has_answered(host, evidence.asked)) return "its libvirt does not answer";
-  if (!inventory.error(host).empty())
-    return fmt::format("its libvirt does not answer ({})", inventory.error(host));
-  const Listing& listing = inventory.listing(host);
+  const HostAnswer& answer = evidence.survey.of(host);
+  if (!cluster.racks.live(host)) return "";
+  if (!answer.error.empty()) return fmt::format("its libvirt does not answer ({})", answer.error);
+  if (!answer.listing) return "its libvirt does not answer";
+  const Listing& listing = *answer.listing;
   const bool is_managed = cluster.records.has_libvirt(host);
   for (const auto& [uuid, domain] : listing.domains) {
     if (!listing.has_process_of(uuid) || !cluster.records.moving_as(uuid).empty() ||
@@ -74,7 +74,9 @@ std::string why_plan_is_incomplete(const ClusterView& cluster, const std::string
                        is_managed ? "which it has not described yet; its log may say why"
                                   : "but has no libvirt_uri in its configuration");
   }
-  return "";
+  if (!cluster.records.open_drains().empty()) return "";  // a QEMU may have come since the list
+  const auto has_process = [&](const auto& each) { return listing.has_process_of(each.first); };
+  return why_qemu_matters(host, evidence, std::ranges::count_if(listing.domains, has_process));
 }
 
 // What would keep a drain from ending as safe if it were started now, apart from the guests that
@@ -165,10 +167,13 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
-void foresee_shutdowns(const ClusterView& cluster, api::Plan& plan) {
+// `stuck` has the guests whose obstacles last.
+void foresee_shutdowns(const ClusterView& cluster, const Names& stuck, api::Plan& plan) {
+  if (!plan.obstacles().empty()) return;
   for (const api::PlannedMove& move : plan.moves()) {
     if (move.refused().empty()) continue;
-    if (!may_be_shut_down(cluster, move.guest())) return plan.clear_shut_down();
+    if (!stuck.contains(move.guest()) || move.refused() == LibvirtHosts::kUnanswered || !may_be_shut_down(cluster, move.guest()))
+      return plan.clear_shut_down();
     plan.add_shut_down(move.guest());
   }
 }
@@ -180,6 +185,13 @@ std::string why_it_stays_down(const proto::GuestRecord& guest) {
   if (!is_stopped && guest.state() != proto::GuestRecord::BOOTING) return "";
   const auto& hosts = guest.restart().failed_on();
   return hosts.empty() ? "" : listed(hosts) + " could not start it; see `gangway events`";
+}
+
+// Why a guest would be refused, whatever the other hosts are like.
+std::string why_it_cannot_leave(const proto::GuestRecord& guest, const std::string& unmovable) {
+  if (guest.state() == proto::GuestRecord::FAILED) return "it could not be restarted: " + guest.last_error();
+  const std::string reason = why_it_stays_down(guest);
+  return reason.empty() ? unmovable : "it does not run: " + reason;
 }
 
 // A plan whose destinations have said that they could run their domains. It waits for a late host
@@ -241,6 +253,38 @@ PlannedNames names_in(const Records& records, const Plan& plan) {
 
 }  // namespace
 
+Task<api::RollPlan::Rack> foresee_rack(ClusterView& cluster, std::string name) {
+  proto::DrainRecord drain;
+  drain.add_places(name);
+  const SafetyEvidence evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
+  const auto unmovable = co_await cluster.libvirt.find_unmovable(drain);
+  api::Plan plan;
+  for (const std::string& each : foresee_obstacles(cluster, drain, evidence)) plan.add_obstacles(each);
+  api::RollPlan::Rack rack;
+  rack.set_name(name);
+  Names stuck;
+  for (const std::string& each : cluster.records.guests_in(drain)) {
+    const proto::GuestRecord& guest = *cluster.records.guest(each);
+    rack.set_guests(rack.guests() + 1);
+    rack.set_memory_bytes(rack.memory_bytes() + guest.definition().memory_bytes());
+    std::string why = why_it_cannot_leave(guest, value_at(unmovable, each));
+    if (why.empty()) why = ledger::why_it_must_stay(guest.definition());
+    if (why.empty()) continue;
+    *plan.add_moves() = refused_move(guest, why);
+    stuck.insert(each);
+  }
+  foresee_shutdowns(cluster, stuck, plan);
+  *rack.mutable_shut_down() = plan.shut_down();
+  *rack.mutable_obstacles() = plan.obstacles();
+  for (const api::PlannedMove& move : plan.moves()) {
+    if (plan.shut_down().empty() && std::cmp_less(rack.obstacles_size(), kMaxObstacles))
+      rack.add_obstacles(fmt::format("{}: {}", move.guest(), move.refused()));
+  }
+  for (std::string& domain : inactive_domains(cluster, drain))
+    rack.add_inactive_domains(std::move(domain));
+  co_return rack;
+}
+
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
                         double deadline_seconds, Names left_out) {
   const Time began = now();
@@ -267,14 +311,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
 
   PlanRequest request{.drain = drain, .others = others};
   std::vector<api::PlannedMove> failed;
+  Names stuck;
   for (const auto& name : leaving()) {
     const proto::GuestRecord& guest = *cluster.records.guest(name);
-    if (guest.state() == proto::GuestRecord::FAILED) {
-      failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));
-    } else if (const std::string reason = why_it_stays_down(guest); !reason.empty()) {
-      failed.push_back(refused_move(guest, "it does not run: " + reason));
-    } else if (unmovable.contains(name)) {
-      failed.push_back(refused_move(guest, unmovable[name]));
+    if (const auto why = why_it_cannot_leave(guest, value_at(unmovable, name)); !why.empty()) {
+      failed.push_back(refused_move(guest, why));
+      stuck.insert(name);
     } else if (guest.state() != proto::GuestRecord::DELETING) {
       request.waiting.push_back({name});
       std::multiset<std::string> hosts = cluster.hosts_reserved_for(name);
@@ -300,7 +342,10 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   };
   if (std::ranges::any_of(definitions, clashes))
     definitions = co_await foresee_definitions(cluster, drain, running, began + kWaitForAnswers);
-  for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
+  for (auto& step : plan.steps) {
+    if (step.cannot_move) stuck.insert(step.move.guest());
+    *plan.totals.add_moves() = std::move(step.move);
+  }
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
   for (const std::string& obstacle : plan.totals.obstacles()) {
     if (obstacles.size() < kMaxObstacles) obstacles.insert(obstacle);
@@ -314,8 +359,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       std::erase(staying, domain.guest() + " on " + domain.source());
   }
   plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
-  if (!is_routed(drain) && std::ranges::none_of(plan.steps, &Plan::Step::may_fit_later))
-    foresee_shutdowns(cluster, plan.totals);
+  if (!is_routed(drain)) foresee_shutdowns(cluster, stuck, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

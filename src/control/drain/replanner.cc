@@ -187,7 +187,7 @@ void Replanner::adopt(const Plan& plan) {
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
-    for (const auto& [move, host_seconds, work, may_fit_later, pause_unfit] : plan.steps) {
+    for (const auto& [move, host_seconds, work, may_fit_later, pause_unfit, cannot_move] : plan.steps) {
       LeavingGuest& entry = state_.guests.at(move.guest());
       if (entry.stage != Stage::kWaiting || entry.retry.last_destination.empty() == retries)
         continue;
@@ -200,6 +200,7 @@ void Replanner::adopt(const Plan& plan) {
       entry.work = work;
       entry.note_pause_unfit(pause_unfit ? move.refused() : "");
       entry.no_place = pause_unfit ? "" : move.refused();
+      entry.cannot_move = cannot_move;
       entry.may_fit_later = may_fit_later || state_.survey.racks().only;
       if (entry.destination.empty()) {
         last_.left_out += !pause_unfit;

@@ -11,30 +11,30 @@ namespace {
 
 constexpr size_t kMaxInactive = 500;  // they go into a drain's record
 
-std::string why_in_use(const ClusterView& cluster, const std::string& host) {
-  if (const std::string& error = cluster.inventory.error(host); !error.empty())
-    return fmt::format("libvirt on {} does not answer ({})", host, error);
-  const Listing& listing = cluster.inventory.listing(host);
+std::string why_in_use(const ClusterView& cluster, const std::string& host,
+                       const SafetyEvidence& evidence, const Names& stopping) {
+  const HostAnswer& answer = evidence.survey.of(host);
+  if (!answer.listing) return "";  // why_silence_matters() judges that
+  const Listing& listing = *answer.listing;
+  Names spared;
+  for (const std::string& name : stopping) {
+    const proto::GuestRecord* guest = cluster.records.guest(name);
+    if (guest != nullptr && guest->owner() == host) spared.insert(guest->definition().libvirt().uuid());
+  }
   for (const auto& [uuid, domain] : listing.domains) {
-    if (listing.has_process_of(uuid))
+    if (listing.has_process_of(uuid) && !spared.contains(uuid))
       return fmt::format("libvirt on {} runs the domain {}", host, domain.name);
   }
   const auto unsettled = cluster.records.unsettled_on(host);
   const std::string& guest = unsettled.empty() ? listing.tidying_up : unsettled[0]->guest();
-  return guest.empty() ? "" : fmt::format("{} is still tidying up after {}", host, guest);
+  if (!guest.empty()) return fmt::format("{} is still tidying up after {}", host, guest);
+  return why_qemu_matters(host, evidence, spared.size());
 }
 
 // The drain's hosts that an emulated guest has left since a drain last found them safe.
 Names unconfirmed_sources(const Records& records, const proto::DrainRecord& drain) {
   const ledger::Ledger& ledger = records.ledger;
-  std::map<std::string, etcd::Revision> safe_at;
-  for (const auto& [id, stored] : ledger.drains.all()) {
-    api::Drain summary;
-    if (!summary.ParseFromString(stored.record.summary()) || !summary.safe_to_switch_off())
-      continue;
-    for (const std::string& host : records.hosts_in(stored.record))
-      safe_at[host] = std::max(safe_at[host], stored.revision);
-  }
+  std::map<std::string, etcd::Revision> safe_at = last_emptied(records);
   Names sources;
   for (const auto& [id, stored] : ledger.drains.all()) {
     for (const std::string& name : records.moves_of(id)) {
@@ -48,46 +48,45 @@ Names unconfirmed_sources(const Records& records, const proto::DrainRecord& drai
   return sources;
 }
 
-}  // namespace
-
-Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
-  co_await cluster.inventory.await_loaded();
-  SafetyEvidence evidence{.asked = now()};
-  TaskGroup questions;
-  for (const std::string& host : hosts) {
-    if (!cluster.records.may_run_domains(host)) continue;
-    questions.start([&]() -> Task<> {
-      if (cluster.fencing.is_known_off(host)) {
-        const bool is_off = co_await cluster.fencing.is_off_now(host);
-        (is_off ? evidence.off : evidence.answering).insert(host);
-        if (is_off) co_return;
-      }
-      co_await cluster.fencing.await_return(host);
-      co_await cluster.inventory.look_at(host);
-    });
-  }
-  co_await questions.join();
-  co_return evidence;
-}
-
-Task<> ask_about_spare_copies(ClusterView& cluster, proto::DrainRecord drain,
-                              SafetyEvidence& evidence) {
+// An emulated guest's move commits without a source that is cut off, and the ledger then forgets
+// its paused copy. A drain is never safe afterwards if, at its end, a source had such a copy or was
+// silent.
+Names hosts_with_spare_copies(const ClusterView& cluster, const proto::DrainRecord& drain, const RollCall& roll) {
+  if (!cluster.records.open_drains().contains(drain.gang().id())) return {};
   Names sources = unconfirmed_sources(cluster.records, drain);
-  const RollCall roll = co_await call_roll(cluster, sources);
   std::erase_if(sources, [&](const std::string& host) {
     const auto answer = roll.running.find(host);
     return answer != roll.running.end() ? answer->second.empty()
                                         : cluster.fencing.is_known_off(host);
   });
-  evidence.with_spare_copies = std::move(sources);
+  return sources;
 }
 
-std::string why_spare_copy_may_live(const SafetyEvidence& evidence) {
-  if (evidence.with_spare_copies.empty()) return "";
-  return fmt::format(
-      "{0} has not said that it has ended its paused copies; if that host has lost power, run "
-      "`gangway host confirm-off {0}`",
-      *evidence.with_spare_copies.begin());
+}  // namespace
+
+std::map<std::string, etcd::Revision> last_emptied(const Records& records) {
+  std::map<std::string, etcd::Revision> emptied;
+  for (const auto& [id, stored] : records.ledger.drains.all()) {
+    api::Drain summary;
+    if (!summary.ParseFromString(stored.record.summary()) || !summary.safe_to_switch_off())
+      continue;
+    for (const std::string& host : records.hosts_in(stored.record))
+      emptied[host] = std::max(emptied[host], stored.revision);
+  }
+  return emptied;
+}
+
+Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
+  SafetyEvidence evidence;
+  evidence.survey = co_await survey_hosts(cluster, hosts);
+  std::erase_if(hosts, [&](const std::string& host) { return !evidence.survey.of(host).listing; });
+  if (!hosts.empty()) evidence.processes = co_await call_roll(cluster, hosts);
+  for (const std::string& host : hosts) {
+    if (!evidence.processes.running.contains(host) &&
+        (cluster.racks.live(host) || cluster.records.may_run_domains(host)))
+      evidence.unanswered.insert(host);
+  }
+  co_return evidence;
 }
 
 std::vector<std::string> inactive_domains(const ClusterView& cluster,
@@ -111,27 +110,38 @@ std::vector<std::string> inactive_domains(const ClusterView& cluster,
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
   Names hosts;
   for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
-  // Nova comes first, so that libvirt lists an instance whose task has just ended.
-  NovaTasks nova_tasks = co_await find_nova_tasks(cluster, hosts);
-  SafetyEvidence evidence = co_await ask_libvirts(cluster, std::move(hosts));
-  evidence.nova_tasks = std::move(nova_tasks);
+  // Nova comes first, so that libvirt lists an instance whose task has just ended. But only a host's
+  // list says that it is Nova's, so a host's first list is followed by a second round.
+  SafetyEvidence evidence;
+  for (int round = 0; round < 2; ++round) {
+    const NovaTasks nova_tasks = co_await find_nova_tasks(cluster, hosts);
+    evidence = co_await ask_libvirts(cluster, hosts);
+    evidence.nova_tasks = nova_tasks;
+    for (const auto& [host, answer] : evidence.survey.answers) {
+      if (cluster.nova && answer.listing && !answer.listing->nova.host().empty())
+        evidence.nova_tasks.try_emplace(host, "OpenStack to say what needs " + host);
+    }
+    if (evidence.nova_tasks.size() == nova_tasks.size()) break;
+  }
+  for (const auto& drain : drains)
+    evidence.with_spare_copies.merge(hosts_with_spare_copies(cluster, drain, evidence.processes));
   evidence.logs = co_await list_open_logs(cluster, drains);
-  for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.asked);
+  for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.survey.began);
   co_return evidence;
 }
 
 std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
-                         const SafetyEvidence& evidence) {
-  std::string reason = why_not_emptied(cluster.records, drain);
+                         const SafetyEvidence& evidence, const Names& stopping) {
+  std::string reason = why_not_emptied(cluster.records, drain, stopping);
   if (reason.empty()) reason = why_a_domain_is_left(cluster, drain);
   if (const std::string what = awaited_of_nova(cluster, drain); reason.empty() && !what.empty())
     reason = "it waits for " + what;
-  if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
+  if (reason.empty()) reason = why_hosts_are_in_use(cluster, drain, evidence, stopping);
   if (const auto what = awaited_nova_task(cluster.records, drain, evidence);
       reason.empty() && !what.empty())
     reason = "it waits for " + what;
   if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
-  return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;
+  return reason.empty() ? cluster.quorum.why_needed(drain, evidence.survey.began) : reason;
 }
 
 std::string awaited_nova_task(const Records& records, const proto::DrainRecord& drain,
@@ -144,31 +154,28 @@ std::string awaited_nova_task(const Records& records, const proto::DrainRecord& 
 
 std::string why_silence_matters(const ClusterView& cluster, const std::string& host,
                                 const SafetyEvidence& evidence) {
-  if (!cluster.records.may_run_domains(host) ||
-      cluster.inventory.has_answered(host, evidence.asked))
-    return "";
+  const HostAnswer& answer = evidence.survey.of(host);
+  if (!cluster.records.may_run_domains(host)) return "";
   // From here, a host that has booted behind a partition looks just like one that is off.
-  if (evidence.off.contains(host)) {
-    if (cluster.fencing.stays_off(host)) return "";
+  if (answer.kind == HostAnswer::kOff && !cluster.fencing.stays_off(host)) {
     return fmt::format(
         "{0} was confirmed off, but may have booted out of reach and started domains; if it is off "
         "and nobody will switch it on, run `gangway host confirm-off {0} --stays-off`",
         host);
   }
-  if (cluster.fencing.is_known_off(host) && evidence.answering.contains(host)) {
-    return fmt::format(
-        "{} was confirmed off, but its address answers, so libvirt may run domains there; start "
-        "its daemon",
-        host);
-  }
-  return fmt::format(
-      "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
-      "host confirm-off {0}`",
-      host);
+  return why_unknown(host, answer);
 }
 
-std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
-                                     const SafetyEvidence& evidence) {
+std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence, size_t expected) {
+  if (evidence.unanswered.contains(host)) return host + " has not said which processes it runs";
+  const proto::LastWork::Running& system = value_at(evidence.processes.systems, host);
+  if (system.qemus() <= expected) return "";
+  return fmt::format("{} runs a QEMU{} that belongs to no domain which it lists", host,
+                     expected > 0 ? "" : fmt::format(" ({})", excerpt(system.qemu())));
+}
+
+std::string why_hosts_are_in_use(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                 const SafetyEvidence& evidence, const Names& stopping) {
   for (const std::string& host : cluster.records.hosts_in(drain)) {
     if (std::string why = why_silence_matters(cluster, host, evidence); !why.empty()) return why;
   }
@@ -177,13 +184,18 @@ std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::Dr
       return fmt::format("{}: {}", trouble.domain.name(), trouble.text);
   }
   for (const std::string& host : cluster.records.hosts_in(drain)) {
-    if (evidence.off.contains(host)) continue;
-    if (std::string why = why_in_use(cluster, host); !why.empty()) return why;
+    if (std::string why = why_in_use(cluster, host, evidence, stopping); !why.empty()) return why;
+    if (evidence.with_spare_copies.contains(host) && cluster.records.guests_of(host).empty()) {
+      return fmt::format(
+          "{0} has not said that it has ended its paused copies; if that host has lost power, run "
+          "`gangway host confirm-off {0}`",
+          host);
+    }
   }
   return "";
 }
 
-std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain) {
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain, const Names& stopping) {
   const ledger::Ledger& ledger = records.ledger;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
     if (!dispute.record.has_mark()) continue;  // it is only silent
@@ -202,7 +214,8 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
     if (records.hosts_in(place).empty() && !hosts.contains(place))
       return fmt::format("the ledger no longer knows {}", place);
   }
-  if (const size_t guests = records.guests_in(drain).size(); guests > 0) {
+  const auto stays = [&](const std::string& guest) { return !stopping.contains(guest); };
+  if (const auto guests = std::ranges::count_if(records.guests_in(drain), stays); guests > 0) {
     return fmt::format("{} {} there", guests, guests == 1 ? "guest is" : "guests are");
   }
   for (const std::string& host : hosts) {

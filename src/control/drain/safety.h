@@ -2,32 +2,36 @@
 
 #include "control/drain/open_logs.h"
 #include "control/nova/hooks.h"
+#include "control/roll_call.h"
 
 namespace gangway::control {
 
-// What was asked for one answer. The hosts' lists of domains and the store's roll call are kept by
-// `cluster`, and count only if they are no older than `asked`. So with no evidence, a place that
-// has a libvirt or a control host is not safe.
+// What was asked for one answer. The store's roll call is kept by `cluster`, and counts only if it
+// is no older than the survey. So with no evidence, a place that has a libvirt or a control host is
+// not safe.
 struct SafetyEvidence {
-  Time asked = Time::max();
-  Names off;        // hosts that gave no list, and are known to be off
-  Names answering;  // hosts that were confirmed off, but whose addresses answer
+  HostSurvey survey;
+  RollCall processes;
+  Names unanswered;  // hosts that were in touch, but are missing from `processes`
   OpenLogs logs;
   NovaTasks nova_tasks;
-  Names with_spare_copies;  // or that may have some: see ask_about_spare_copies()
+  Names with_spare_copies;  // or that may have some
 };
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
-Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts);  // only that part of it
+Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts);  // only what they run
 
 // Returns why a drain's racks and hosts may not be switched off now, or an empty text if they may.
 // Every "safe to switch off" comes from here. The caller must have confirmed the records with the
-// store after it gathered the evidence.
+// store after it gathered the evidence. The domains in `stopping` count as if they had stopped.
 std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
-                         const SafetyEvidence& evidence);
+                         const SafetyEvidence& evidence, const Names& stopping = {});
 
-// The part of that which is about libvirt. Silence is not "no domain".
-std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
-                                     const SafetyEvidence& evidence);
+// The part of that which is about what the hosts run. Silence is not "nothing".
+std::string why_hosts_are_in_use(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                 const SafetyEvidence& evidence, const Names& stopping = {});
+
+// The part of that which is about one host's QEMUs, of which `expected` are accounted for.
+std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence, size_t expected);
 
 // The part of that which is about Nova's own tasks. It completes "it waits for".
 std::string awaited_nova_task(const Records& records, const proto::DrainRecord& drain,
@@ -38,14 +42,10 @@ std::string why_silence_matters(const ClusterView& cluster, const std::string& h
                                 const SafetyEvidence& evidence);
 
 // The part of that which is about guests and their images.
-std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain);
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain, const Names& stopping = {});
 
-// An emulated guest's move commits without a source that is cut off, and the ledger then forgets
-// its paused copy. So a drain that is about to end asks those sources. It is never safe afterwards
-// if one had such a copy, or was silent.
-Task<> ask_about_spare_copies(ClusterView& cluster, proto::DrainRecord drain,
-                              SafetyEvidence& evidence);
-std::string why_spare_copy_may_live(const SafetyEvidence& evidence);
+// By host: the revision at which the last drain that left it empty has ended.
+std::map<std::string, etcd::Revision> last_emptied(const Records& records);
 
 // The domains that are shut off on a drain's hosts, as in api::Drain. What `earlier` has of a host
 // stays, unless that host has given its list.

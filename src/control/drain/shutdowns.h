@@ -7,8 +7,9 @@ namespace gangway::control {
 // Whether the guest's group would have it shut down, rather than let it stay on a drained host.
 bool may_be_shut_down(const ClusterView& cluster, const std::string& guest);
 
-// Asks the domains that a drain would leave behind to shut down, if all of them allow that. It
-// forces none, and starts none again. Loop only.
+// Asks the domains that a drain would leave behind to shut down. All of them must allow that, each
+// must have a lasting obstacle, and the drain must be safe without them. It forces none, and starts
+// none again. Loop only.
 class Shutdowns {
  public:
   explicit Shutdowns(DrainState& state) : state_(state) {}
@@ -18,9 +19,20 @@ class Shutdowns {
   void add_to(api::Drain& summary) const;
 
  private:
-  Task<> ask(std::string guest, std::string refusal);
+  enum class Phase { kUndecided, kDeciding, kDecided };
+
+  Names staying() const;
+  Task<> decide(Names guests);
+  Task<std::string> why_in_vain(Names guests);
+  Task<> press_button(std::string guest);
+  Task<> ask_host_of(std::string guest, bool only_checks);
+  Task<> log(std::string kind, std::string guest, std::string text);
 
   DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  Phase phase_ = Phase::kUndecided;
+  Names judged_;  // the guests that the phase is about
+  std::optional<Time> in_vain_since_;
   std::map<std::string, Time> awaited_until_;  // by guest
 };
 

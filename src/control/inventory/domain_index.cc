@@ -1,6 +1,7 @@
 #include "control/inventory/domain_index.h"
 
 #include "ledger/rules/domains.h"
+#include "ledger/rules/routes.h"
 
 namespace gangway::control {
 namespace {
@@ -11,6 +12,18 @@ constexpr Duration kDoubledAfter = 5s;
 Names names_of(const Records::Listed& guest) {
   if (!guest) return {};
   return {guest->definition().name(), ledger::unique_name(guest->definition().libvirt())};
+}
+
+// The name by which an open `vm move` or return knows the domain, or an empty text.
+std::string routed_name(const Records& records, const Records::Listed& guest) {
+  for (const std::string& id : records.open_drains()) {
+    const proto::DrainRecord& drain = *records.ledger.drains.find(id);
+    if (drain.routes().empty()) continue;
+    for (const std::string& name : names_of(guest)) {
+      if (ledger::route_of(drain, name).uuid() == guest->definition().libvirt().uuid()) return name;
+    }
+  }
+  return "";
 }
 
 }  // namespace
@@ -91,7 +104,7 @@ void DomainIndex::name(const std::string& uuid) {
   const bool is_leaving = records_.drain_of(domain.chosen->owner()) != nullptr &&
                           names_of(domain.chosen).contains(domain.name);
   const std::array<std::string, 4> choices{
-      records_.moving_as(uuid), is_leaving ? domain.name : "",
+      records_.moving_as(uuid), is_leaving ? domain.name : routed_name(records_, domain.chosen),
       claims_[definition.name()].size() == 1 ? definition.name() : "",
       ledger::unique_name(definition.libvirt())};
   const auto* const found = std::ranges::find_if(choices, is_free);

@@ -20,9 +20,9 @@ Task<HostAnswer> ask_host(ClusterView& cluster, std::string host) {
   co_return answer;
 }
 
-Task<Survey> survey_hosts(ClusterView& cluster, Names hosts) {
+Task<HostSurvey> survey_hosts(ClusterView& cluster, Names hosts) {
   co_await cluster.inventory.await_loaded();
-  Survey survey{.began = now()};
+  HostSurvey survey{.began = now()};
   const std::vector<std::string> names(hosts.begin(), hosts.end());
   co_await for_each_index(names.size(), kQuestionsAtOnce, [&](size_t i) -> Task<> {
     HostAnswer answer = co_await ask_host(cluster, names[i]);

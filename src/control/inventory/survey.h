@@ -22,7 +22,7 @@ struct HostAnswer {
   std::optional<Listing> listing;  // if kListed. It is empty for a host without libvirt
 };
 
-struct Survey {
+struct HostSurvey {
   const HostAnswer& of(const std::string& host) const { return value_at(answers, host); }
 
   Time began = Time::max();
@@ -31,7 +31,7 @@ struct Survey {
 
 // Each waits a few seconds for a silent host.
 Task<HostAnswer> ask_host(ClusterView& cluster, std::string host);
-Task<Survey> survey_hosts(ClusterView& cluster, Names hosts);
+Task<HostSurvey> survey_hosts(ClusterView& cluster, Names hosts);
 
 // Why that answer does not tell what the host runs, and what helps. Empty if it is kListed or kOff.
 std::string why_unknown(const std::string& host, const HostAnswer& answer);

@@ -109,7 +109,6 @@ Task<> store_released(ClusterView& cluster, std::map<std::string, proto::PlaceRe
 }  // namespace
 
 Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   if (!request.has_cordoned())
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
@@ -117,6 +116,7 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
     throw Error(Error::kInvalid, "only an uncordon can be forced");
   const Names places(request.places().begin(), request.places().end());
   const Uncordon uncordon(records_, places, {.holder = actor, .is_forced = request.force()});
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const auto permit = co_await reconciler->await_turn();
   api::CordonResult result;
   if (request.cordoned()) {

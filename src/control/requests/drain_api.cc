@@ -111,6 +111,9 @@ std::string raise_max_pause(proto::Gang& gang, uint64_t microseconds) {
 std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
     if (drain.state() == state) return std::string();
+    if (drain.state() == State::PAUSED && drain.paused_unix_ms() != 0)
+      drain.set_paused_ms(drain.paused_ms() + std::max<int64_t>(0, unix_ms() - drain.paused_unix_ms()));
+    drain.set_paused_unix_ms(state == State::PAUSED ? unix_ms() : 0);
     drain.set_state(state);
     return done;
   };
@@ -201,18 +204,19 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
 }
 
 Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor, std::function<void()> check_roll) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  LeaderTerm& term = reconciler->cluster.term;
   const std::string holder = check_roll ? ledger::kRoll : actor;
   const Names homes(request.return_to().begin(), request.return_to().end());
   const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  LeaderTerm& term = reconciler->cluster.term;
   if (request.places().empty()) co_await reconciler->cluster.await_polled();
-  uncordon.check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   if (const std::string id = drain_of_request(records_, drain, request); !id.empty()) {
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
+  uncordon.check();
+  resolve_deadline(request);
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
@@ -293,6 +297,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
   co_await cluster.await_polled();
+  resolve_deadline(request);
   const Names homes(request.return_to().begin(), request.return_to().end());
   Uncordon(records_, homes, {.holder = std::string(holder), .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);

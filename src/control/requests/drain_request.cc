@@ -81,6 +81,12 @@ void check_max_pause(uint64_t microseconds) {
   }
 }
 
+void resolve_deadline(api::DrainRequest& request) {
+  if (request.deadline_unix_ms() == 0) return;
+  if (request.deadline_unix_ms() <= unix_ms()) throw Error(Error::kConflict, "the deadline has passed");
+  request.set_deadline_seconds((request.deadline_unix_ms() - unix_ms()) / 1e3);
+}
+
 void check_rack(const Records& records, const std::string& rack) {
   if (!records.hosts_in(rack).empty()) return;
   throw Error(Error::kNotFound, "there is no rack {}; `gangway rack list` lists them", rack);

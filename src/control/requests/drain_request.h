@@ -27,4 +27,7 @@ proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
 // Throws Error::kConflict if the request sets a limit that the open drain does not keep.
 void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& request);
 
+// Sets `deadline_seconds` to what is left until `deadline_unix_ms`, if the request has that.
+void resolve_deadline(api::DrainRequest& request);
+
 }  // namespace gangway::control

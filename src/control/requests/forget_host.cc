@@ -2,13 +2,40 @@
 
 #include "base/names.h"
 #include "control/controllers/domain_troubles.h"
+#include "control/drain/safety.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 
-void check_may_forget(const ClusterView& cluster, const std::string& host) {
+// A machine that has registered under a new name answers for its own domains.
+bool has_been_renamed(const ClusterView& cluster, const proto::HostRecord& old) {
+  return std::ranges::any_of(cluster.ledger.hosts.all(), [&](const auto& each) {
+    const proto::HostRecord& other = each.second.record;
+    return other.name() != old.name() && other.address() == old.address() &&
+           other.machine() == old.machine() && cluster.racks.live(other.name());
+  });
+}
+
+// Its rack may be called safe once it is forgotten, so a silent host's last list will not do. A
+// drain must have found it empty under its present cordon.
+bool is_known_empty(const ClusterView& cluster, const std::string& host) {
+  const Records& records = cluster.records;
+  if (!records.may_run_domains(host) || has_been_renamed(cluster, *cluster.ledger.hosts.find(host)))
+    return true;
+  const etcd::Revision emptied = last_emptied(records)[host];
+  const auto has_kept_guests_out = [&](const std::string& name) {
+    return records.place(name).cordoned() && records.place(name).cordoned_after() < emptied;
+  };
+  // A host that has registered again may have booted, and started domains.
+  const Listing& last = cluster.inventory.listing(host);
+  const auto runs = [&](const auto& domain) { return last.has_process_of(domain.first); };
+  return (has_kept_guests_out(host) || has_kept_guests_out(records.rack_of(host))) &&
+         (cluster.ledger.hosts.revision(host) < emptied || last.digest != 0) && std::ranges::none_of(last.domains, runs);
+}
+
+void check_may_forget(const ClusterView& cluster, const std::string& host, bool is_off) {
   if (!cluster.racks.unreachable(host)) {
     throw Error(Error::kConflict,
                 "{} is still heard from; stop its daemon, or revoke its certificate", host);
@@ -24,11 +51,7 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
     if (trouble.host == host && trouble.can_settle)
       throw Error(Error::kConflict, "{} needs {}: {}", trouble.domain.name(), host, trouble.text);
   }
-  // Its rack would be called safe to switch off, with these domains in it.
-  const Listing& listing = cluster.inventory.listing(host);
-  const auto runs = [&](const auto& domain) { return listing.has_process_of(domain.first); };
-  if (!cluster.fencing.is_known_off(host) &&
-      (!cluster.inventory.knows(host) || std::ranges::any_of(listing.domains, runs))) {
+  if (!(is_off && cluster.fencing.is_known_off(host)) && !is_known_empty(cluster, host)) {
     throw Error(Error::kConflict,
                 "{0} may still run domains; drain it, or switch it off and run `gangway host "
                 "confirm-off {0}`",
@@ -53,7 +76,8 @@ void stage_removal(const ClusterView& cluster, const std::string& host, etcd::Tr
     table.erase(to, name, table.revision(name));
   };
   erase(ledger.hosts, host);
-  erase(ledger.power, host);
+  // If it returns in mid-move, it must still count as one that was confirmed off.
+  if (cluster.records.unsettled_on(host).empty()) erase(ledger.power, host);
   erase(ledger.disputes, host);
   // It may register again, and only an administrator lifts a cordon.
   if (!cluster.records.place(host).cordoned()) erase(ledger.places, host);
@@ -71,9 +95,10 @@ Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
   co_await cluster.term.until([&] { return !is_known() || cluster.racks.unreachable(host); },
                               RackLinks::kTimeout + cluster.network.failure_timeout());
   while (is_known()) {
+    const bool is_off = co_await cluster.fencing.is_off_now(host);
     co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       if (!is_known()) return {};
-      check_may_forget(cluster, host);
+      check_may_forget(cluster, host, is_off);
       std::vector<std::string> names;
       for (const std::string& name : cluster.ledger.guests_of(host)) {
         if (names.size() == kGuestsPerTransaction) break;

@@ -1,11 +1,10 @@
 #include "control/requests/roll_api.h"
 
-#include "control/drain/shutdowns.h"
+#include "control/drain/dry_run.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
 #include "control/roll/roller.h"
-#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -16,14 +15,19 @@ constexpr uint32_t kMaxAtOnce = 10;  // their drains must all be kept until the 
 constexpr double kDefaultHostTimeout = 1800;
 constexpr double kMaxSeconds = 366 * 24 * 3600;
 constexpr size_t kEndedRollsKept = 20;
-constexpr int kMaxObstacles = 20;
+constexpr size_t kRacksAskedAtOnce = 64;
 
 // Returns the request with its defaults filled in, or throws.
 api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
   if (request.racks().empty()) throw Error(Error::kInvalid, "name at least one rack");
+  // The hosts of an open roll's rack may have been forgotten.
+  const bool goes_on = std::ranges::any_of(cluster.records.rolls.all(), [&](const auto& each) {
+    const Roll& roll = each.second.record;
+    return is_open(roll) && std::ranges::equal(roll.request().racks(), request.racks());
+  });
   Names seen;
   for (const std::string& rack : request.racks()) {
-    check_rack(cluster.records, rack);
+    if (!goes_on) check_rack(cluster.records, rack);
     if (!seen.insert(rack).second) throw Error(Error::kInvalid, "{} is named twice", rack);
     if (has(request.ran(), rack) && has(request.rerun(), rack))
       throw Error(Error::kInvalid, "{} cannot have both --ran and --rerun", rack);
@@ -34,6 +38,7 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
     if (!(seconds >= 0 && seconds <= kMaxSeconds))
       throw Error(Error::kInvalid, "a roll's window and its timeout must be from 0 to a year");
   }
+  if (request.until_unix_ms() < 0) throw Error(Error::kInvalid, "a roll's window cannot end before 1970");
   if (request.at_once() == 0) request.set_at_once(1);
   if (request.host_timeout_seconds() == 0) request.set_host_timeout_seconds(kDefaultHostTimeout);
   api::DrainRequest drain = request.drain();
@@ -43,7 +48,10 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
     throw Error(Error::kInvalid, "a roll's `drain` must name no place, guest or deadline");
   if (drain.move_definitions())
     throw Error(Error::kInvalid, "a roll moves no definitions, since its racks come back");
-  drain.add_places(request.racks(0));
+  const auto has_hosts = [&](auto& rack) { return !cluster.records.hosts_in(rack).empty(); };
+  const auto known = std::ranges::find_if(request.racks(), has_hosts);
+  if (known == request.racks().end()) return request;
+  drain.add_places(*known);
   draft_drain(cluster.records, cluster.settings, drain);
   if (request.has_stage_cap_bits_per_second()) {
     drain.set_cap_bits_per_second(request.stage_cap_bits_per_second());
@@ -73,6 +81,7 @@ std::vector<std::string> racks_left(const Records& records, const api::RollReque
   const Roll* roll = same_roll(records, request);
   std::vector<std::string> racks;
   for (int i = 0; i < request.racks_size(); ++i) {
+    if (records.hosts_in(request.racks(i)).empty()) continue;
     if (roll == nullptr || roll->racks(i).step() != Roll::Rack::DONE)
       racks.push_back(request.racks(i));
   }
@@ -96,26 +105,6 @@ Task<std::map<std::string, std::string>> needed_by_store(ClusterView& cluster,
         fmt::format("{} could not be switched off: {}", listed(together.places()), why);
   }
   co_return reasons;
-}
-
-api::RollPlan::Rack foresee(const ClusterView& cluster, const std::string& name) {
-  proto::DrainRecord drain;
-  drain.add_places(name);
-  api::RollPlan::Rack rack;
-  rack.set_name(name);
-  for (const std::string& each : cluster.records.guests_in(drain)) {
-    const proto::GuestRecord& guest = *cluster.records.guest(each);
-    rack.set_guests(rack.guests() + 1);
-    rack.set_memory_bytes(rack.memory_bytes() + guest.definition().memory_bytes());
-    std::string why = ledger::why_it_must_stay(guest.definition());
-    if (why.empty() || may_be_shut_down(cluster, each))
-      why = cluster.why_held_on_host(each, guest.owner());
-    if (!why.empty() && rack.obstacles_size() < kMaxObstacles)
-      rack.add_obstacles(fmt::format("{}: {}", each, why));
-  }
-  for (std::string& domain : inactive_domains(cluster, drain))
-    rack.add_inactive_domains(std::move(domain));
-  return rack;
 }
 
 // Its runner comes with Roller::take_over().
@@ -152,8 +141,18 @@ Task<api::RollPlan> RollApi::plan(api::RollRequest request) {
   const auto needed = co_await needed_by_store(cluster, racks, request.at_once());
   api::DrainRequest first = request.drain();
   double memory = 0;  // counted once for each move
-  for (const std::string& name : racks) {
-    api::RollPlan::Rack& rack = *plan.add_racks() = foresee(cluster, name);
+  std::vector<api::RollPlan::Rack> foreseen(racks.size());
+  co_await for_each_index(racks.size(), kRacksAskedAtOnce, [&](size_t i) -> Task<> {
+    foreseen[i] = co_await foresee_rack(cluster, racks[i]);
+  });
+  // The first drain is that of the first racks with any guest. All of those are cordoned together.
+  const auto has_guests = [](const api::RollPlan::Rack& rack) { return rack.guests() > 0; };
+  const size_t busy = std::ranges::find_if(foreseen, has_guests) - foreseen.begin();
+  const bool is_new = same_roll(records_, request) == nullptr;
+  for (size_t i = 0; i < racks.size(); ++i) {
+    const std::string& name = racks[i];
+    api::RollPlan::Rack& rack = *plan.add_racks() = foreseen[i];
+    if (const auto why = why_going_down(records_, name); is_new && !why.empty()) rack.add_obstacles(why);
     if (needed.contains(name)) rack.add_obstacles(needed.at(name));
     // The guests of the very first racks find none that is done.
     const bool is_first = std::cmp_less_equal(plan.racks_size(), request.at_once());
@@ -161,7 +160,7 @@ Task<api::RollPlan> RollApi::plan(api::RollRequest request) {
         request.return_guests() || (is_first && std::ssize(racks) == request.racks_size());
     plan.set_moves(plan.moves() + rack.guests() * (twice ? 2 : 1));
     memory += rack.memory_bytes() * (twice ? 2.0 : 1.0);
-    if (rack.guests() > 0 && (is_first || first.places().empty())) first.add_places(name);
+    if (busy < racks.size() && i / request.at_once() == busy / request.at_once()) first.add_places(name);
   }
   if (first.places().empty() || !needed.empty()) co_return plan;
   *plan.mutable_first() = co_await DrainApi(coordinator_).plan_drain(first);

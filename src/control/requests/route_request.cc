@@ -2,6 +2,7 @@
 
 #include "control/requests/drain_request.h"
 #include "control/requests/guest_state.h"
+#include "control/roll/going_down.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -30,28 +31,47 @@ Routes routes_of_move(const Records& records, const api::DrainRequest& request) 
   return routes;
 }
 
-// The drains that have emptied any of the place since it was cordoned, or else the last that did.
-// A drain that was repeated has often moved little or nothing. Oldest first.
-std::vector<std::string> last_drains_of(const Records& records, const std::string& place) {
+// The revision at which the place's present cordon began, or else its last. 0 if it has had none.
+int64_t cordon_began(const Records& records, const std::string& place) {
+  const proto::PlaceRecord& own = records.place(place);
+  if (own.cordoned()) return own.cordoned_after();
+  return std::max(own.cordoned_after(), records.place(records.rack_of(place)).cordoned_after());
+}
+
+// The drains of a roll that has yet to finish this rack. They outlast an uncordon.
+Names drains_of_open_roll(const Records& records, const std::string& name) {
+  Names drains;
+  for (const auto& [id, stored] : records.rolls.all()) {
+    for (const api::Roll::Rack& rack : stored.record.racks()) {
+      if (!is_open(stored.record) || rack.name() != name || rack.step() == api::Roll::Rack::DONE) continue;
+      drains.insert(rack.drains().begin(), rack.drains().end());
+      drains.insert(rack.drain());
+    }
+  }
+  return drains;
+}
+
+// The drains that have emptied any of the place under its cordon, or for its roll. A rack that was
+// never cordoned has the last drain of any of its hosts.
+Names last_drains_of(const Records& records, const std::string& place) {
+  check_place(records, place);
   std::multimap<int64_t, std::string> by_start;
   const Names hosts = records.hosts_at(place);
   for (const auto& [id, stored] : records.ledger.drains.all()) {
     const auto is_covered = [&](auto& host) { return records.covers(stored.record, host); };
     if (std::ranges::any_of(hosts, is_covered)) by_start.emplace(stored.record.started_after(), id);
   }
-  if (by_start.empty()) {
-    throw Error(Error::kNotFound,
-                "no drain of {} is kept, so its guests are not known; leave out --return, and see "
-                "`gangway vm move`",
-                place);
-  }
-  const int64_t last = by_start.rbegin()->first;
-  const int64_t cordoned = records.place(place).cordoned_after();
-  std::vector<std::string> drains;
+  const int64_t began = cordon_began(records, place);
+  const Names of_roll = drains_of_open_roll(records, place);
+  Names drains;
   for (const auto& [start, id] : by_start) {
-    if (start == last || (cordoned != 0 && start >= cordoned)) drains.push_back(id);
+    if (start >= (began != 0 ? began : by_start.rbegin()->first) || of_roll.contains(id)) drains.insert(id);
   }
-  return drains;
+  if (!drains.empty()) return drains;
+  throw Error(Error::kNotFound,
+              "no drain of {} is kept from its last cordon, so its guests are not known; leave out --return, and see "
+              "`gangway vm move`",
+              place);
 }
 
 // Another domain may have taken the name, or have given it up.
@@ -66,15 +86,46 @@ std::string present_name(const Records& records, const proto::MoveRecord& move) 
   return records.guest(move.guest()) == nullptr ? move.guest() : unique;
 }
 
+// For each guest, the moves that have drained it and that no return has undone. Oldest first, so
+// the first left its home. A return to a host undoes all moves since the guest left that host.
+std::map<std::string, std::vector<const proto::MoveRecord*>> trails(const Records& records) {
+  std::multimap<std::pair<int64_t, int64_t>, const proto::MoveRecord*> moves;
+  for (const auto& [id, stored] : records.ledger.drains.all()) {
+    for (const std::string& name : records.moves_of(id)) {
+      const proto::MoveRecord* move = records.ledger.moves.find(name);
+      if (move->handed_over_unix_ms() != 0)
+        moves.emplace(std::pair(stored.record.started_after(), move->handed_over_unix_ms()), move);
+    }
+  }
+  std::map<std::string, std::vector<const proto::MoveRecord*>> found;
+  for (const auto& [order, move] : moves) {
+    auto& trail = found[present_name(records, *move)];
+    const DrainRecord::Kind kind = records.ledger.drains.find(move->gang())->kind();
+    if (kind == DrainRecord::EMPTY_PLACES) trail.push_back(move);
+    if (kind != DrainRecord::RETURN_GUESTS || move->outcome() != proto::MoveRecord::COMMITTED) continue;
+    while (!trail.empty() && trail.back()->source() != move->destination()) trail.pop_back();
+    if (!trail.empty()) trail.pop_back();
+  }
+  return found;
+}
+
 Routes routes_of_return(const Records& records, const Names& places) {
-  Routes routes;
+  std::map<std::string, Names> homes;  // by drain
   for (const std::string& place : places) {
     for (const std::string& drain : last_drains_of(records, place)) {
       if (records.unreadable_moves_of(drain) > 0)
         throw Error(Error::kCorrupt, "a record of drain {} is unreadable; see docs/store.md",
                     drain);
-      routes.merge(guests_taken_from(records, place, drain));
+      homes[drain].merge(records.hosts_at(place));
     }
+  }
+  const auto left_home = [&](const proto::MoveRecord* move) {
+    return value_at(homes, move->gang()).contains(move->source());
+  };
+  Routes routes;
+  for (const auto& [guest, trail] : trails(records)) {
+    const auto first = std::ranges::find_if(trail, left_home);
+    if (first != trail.end()) routes[guest] = (*first)->source();
   }
   return routes;
 }
@@ -93,6 +144,17 @@ std::string contested_guest(const Records& records, const DrainRecord& routed,
 }
 
 }  // namespace
+
+bool awaits_return(const Records& records, const DrainRecord& drain) {
+  const std::string& id = drain.gang().id();
+  return std::ranges::any_of(drain.places(), [&](const std::string& place) {
+    const proto::PlaceRecord& record = records.place(place);
+    const bool is_held = record.cordoned() && record.cordoned_after() <= drain.started_after();
+    const bool is_known = records.racks().contains(place) || !records.rack_of(place).empty();
+    return is_known && (is_held || drains_of_open_roll(records, place).contains(id)) &&
+           !guests_taken_from(records, place, id).empty();
+  });
+}
 
 Routes guests_taken_from(const Records& records, const std::string& place,
                          const std::string& drain) {
@@ -124,6 +186,7 @@ void add_routes(const Records& records, const api::DrainRequest& request, DrainR
     route.set_guest(name);
     route.set_destination(destination);
     const proto::GuestRecord* guest = records.guest(name);
+    if (guest != nullptr) route.set_uuid(guest->definition().libvirt().uuid());
     if (guest != nullptr && !records.is_in(destination, guest->owner()))
       route.set_source(guest->owner());
   }

@@ -10,6 +10,9 @@ std::map<std::string, std::string> guests_taken_from(const Records& records,
                                                      const std::string& place,
                                                      const std::string& drain);
 
+// Whether the drain has moved guests that a present cordon or an open roll may yet bring back.
+bool awaits_return(const Records& records, const proto::DrainRecord& drain);
+
 // Gives a new drain its kind, its routes, and the racks that it may enter. The hosts must have
 // listed their domains. Throws if the request cannot be carried out.
 void add_routes(const Records& records, const api::DrainRequest& request,

@@ -5,6 +5,8 @@
 
 namespace gangway::control {
 
+inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::STOPPED; }
+
 Names racks_going_down(const Records& records, const api::Roll& roll);
 Names racks_going_down(const Records& records);
 // Names the roll, and what ends the doubt. Empty if the rack is not among those.

@@ -1,6 +1,5 @@
 #include "control/roll/hosts_back.h"
 
-#include "control/drain/safety.h"
 #include "control/roll_call.h"
 
 namespace gangway::control {
@@ -38,11 +37,14 @@ Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack r
   std::string why = name_failing(hosts, "does not answer",
                                  [&](auto& host) { return !call.running.contains(host); });
   if (why.empty()) why = name_failing(in_old_boot, "has not rebooted", [](auto&) { return true; });
+  for (const auto& [host, system] : call.systems) {
+    if (why.empty() && !system.going_down().empty())
+      why = fmt::format("{} is about to go down, or still booting ({})", host, excerpt(system.going_down()));
+  }
   if (!why.empty()) co_return why;
-  const Time asked = (co_await ask_libvirts(cluster, hosts)).asked;
+  const HostSurvey survey = co_await survey_hosts(cluster, hosts);
   co_return name_failing(hosts, "has a libvirt that does not answer", [&](auto& host) {
-    return cluster.records.has_libvirt(host) &&
-           (!cluster.inventory.has_answered(host, asked) || !cluster.inventory.error(host).empty());
+    return cluster.records.has_libvirt(host) && !survey.of(host).listing;
   });
 }
 

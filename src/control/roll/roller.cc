@@ -28,6 +28,10 @@ void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
   rack.clear_boots();
 }
 
+void count_work(Roll::Rack& rack) {
+  rack.set_work_seconds(rack.work_seconds() + std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
+}
+
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
   rack.clear_stayed();
   for (const auto* guests : {&drain.lost(), &drain.refusals(), &drain.gone()}) {
@@ -104,6 +108,7 @@ Task<> Roller::take_over(api::RollRequest request) {
   roll_.clear_stopped_because();
   roll_.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
                                                       : 0);
+  if (request.until_unix_ms() != 0) roll_.set_until_unix_ms(request.until_unix_ms());
   const bool is_new = roll_.request().runner() == 0;
   *roll_.mutable_request() = request;
   co_await save(listed(request.racks()), is_new ? "" : "goes on");
@@ -139,6 +144,10 @@ Task<> Roller::advance(api::AdvanceRoll request) {
     return roll_.state() == Roll::RUNNING && rack.step() == step;
   };
   for (Rack& rack : *roll_.mutable_racks()) {
+    if (roll_.state() == Roll::RUNNING && rack.step() != Rack::DONE && !ledger::may_be_running(rack) &&
+        cluster_.records.hosts_in(rack.name()).empty() && cluster_.ledger.hosts.unreadable().empty()) {
+      co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
+    }
     if (is_at(rack, Rack::BOOTING)) co_await await_hosts(rack);
     if (is_at(rack, Rack::RETURNING)) co_await reopen(rack);
   }
@@ -180,6 +189,7 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
     throw Error(Error::kInvalid, "only the steps RUNNING and CHECKING have outcomes");
   if (rack.step() != outcome.step() || !rack.failure().empty()) co_return;  // a repeat
   if (!outcome.failure().empty()) {
+    count_work(rack);
     const std::string reason =
         fmt::format("its {} {}", is_check ? "check" : "command", excerpt(outcome.failure()));
     co_return co_await stop(rack, is_check ? Roll::CHECK : Roll::COMMAND, reason);
@@ -242,7 +252,7 @@ api::DrainRequest Roller::drain_request() const {
   if (request.reason().empty()) request.set_reason("roll " + roll_.id());
   for (const Rack& rack : roll_.racks()) {
     if (rack.step() == Rack::DONE && !roll_.request().return_guests() &&
-        cluster_.records.racks().contains(rack.name())) {
+        !cluster_.records.hosts_in(rack.name()).empty()) {
       request.add_prefer(rack.name());
     }
   }
@@ -280,7 +290,8 @@ Task<> Roller::follow_drain(Rack& rack) {
 
   const api::Drain drain = reconciler_->progress(rack.drain());
   rack.add_drains(drain.id());
-  rack.set_drain_seconds(rack.drain_seconds() + drain.elapsed_seconds());
+  const double paused = reconciler_->record_of(drain.id()).paused_ms() / 1e3;
+  rack.set_drain_seconds(rack.drain_seconds() + std::max(0.0, drain.elapsed_seconds() - paused));
   note_stayed(rack, drain);
   rack.mutable_shut_down()->MergeFrom(drain.shut_down());
   add_counts(*roll_.mutable_moves(), drain.moves());
@@ -354,10 +365,8 @@ Roll::Rack& Roller::rack_named(const std::string& name) {
 }
 
 Task<> Roller::enter(Rack& rack, Rack::Step step, std::string text) {
-  if (rack.step() >= Rack::RUNNING && rack.step() <= Rack::CHECKING) {
-    rack.set_work_seconds(rack.work_seconds() +
-                          std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
-  }
+  if (rack.step() >= Rack::RUNNING && rack.step() <= Rack::CHECKING) count_work(rack);
+  if (step == Rack::RUNNING) rack.clear_work_seconds();  // of an earlier run
   set_step(rack, step);
   return save(rack.name(), std::move(text));
 }

@@ -6,8 +6,6 @@
 
 namespace gangway::control {
 
-inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::STOPPED; }
-
 // Throws Error::kNotFound.
 const api::Roll& stored_roll(const Records& records, const std::string& id);
 

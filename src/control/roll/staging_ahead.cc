@@ -43,14 +43,20 @@ Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string ac
     proto::DrainRecord drain;
     drain.add_places(rack.name());
     const auto is_anothers = [&](const auto* open) { return open->reason() != request.reason(); };
-    if (!rack.staging().empty() || (request.to().empty() && !roll.request().return_guests()) ||
-        coordinator.records().guests_in(drain).empty() ||
+    if (!rack.staging().empty() || coordinator.records().guests_in(drain).empty() ||
         std::ranges::any_of(stagings_touching(coordinator.records(), drain), is_anothers)) {
+      continue;
+    }
+    if (request.to().empty() && !roll.request().return_guests()) {
+      rack.set_waiting_for("it is not staged, since its guests are to go to a rack that is not done yet");
       continue;
     }
     api::Drain staging;
     StagingApi stagings(coordinator);
-    if (co_await try_await(stagings.start(request, actor), staging)) continue;
+    if (const auto error = co_await try_await(stagings.start(request, actor), staging)) {
+      rack.set_waiting_for("it is not staged: " + excerpt(error->what()));
+      continue;
+    }
     rack.set_staging(staging.id());
     has_started = true;
   }

@@ -296,6 +296,10 @@ Task<proto::StagingAccess> Client::check_staging(std::string gang, std::string g
   return call<proto::StagingAccess>(std::move(request), kSlowOtherwise);
 }
 
+Task<> Client::check_shutdown(proto::CheckShutdown question) {
+  co_await call<proto::Done>(std::move(question), kSlowOtherwise);
+}
+
 Task<std::string> Client::vault_key(std::string gang) {
   proto::GetVaultKey request;
   request.set_gang(std::move(gang));

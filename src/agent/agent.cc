@@ -7,9 +7,9 @@
 #include "agent/examination.h"
 #include "agent/images/host_name.h"
 #include "agent/images/off_rack_holder.h"
+#include "agent/local_system.h"
 #include "agent/standstills.h"
 #include "agent/survey.h"
-#include "agent/local_system.h"
 #include "agent/unmanaged_libvirt.h"
 #include "replication/service.h"
 
@@ -146,16 +146,18 @@ void Agent::route(net::Router& router) {
           co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
         });
   }
-  router.on<proto::AskLastWorkOnHost>(Allow::kOwnRack,
-                                      [this](auto& request, Call&) -> Task<proto::LastWork> {
-                                        proto::LastWork work = last_work();
-                                        if (request.list_logs()) dedup_.list_logs(work);
-                                        if (!request.list_running()) co_return work;
-list_running(guests_, *work.add_running());
-const auto describe = [&] { describe_system(*work.mutable_running(0), settings_.system_root); };
-if (!settings_.system_root.empty()) co_await blocking().run(describe);
-co_return work;
-                                      });
+  router.on<proto::AskLastWorkOnHost>(
+      Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::LastWork> {
+        proto::LastWork work = last_work();
+        if (request.list_logs()) dedup_.list_logs(work);
+        if (!request.list_running()) co_return work;
+        list_running(guests_, *work.add_running());
+        const auto describe = [&] {
+          describe_system(*work.mutable_running(0), settings_.system_root);
+        };
+        if (!settings_.system_root.empty()) co_await blocking().run(describe);
+        co_return work;
+      });
   router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
     member_.require_leader(call);
     return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());

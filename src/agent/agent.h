@@ -27,7 +27,7 @@ struct Settings {
   guest::Settings guests;
   std::shared_ptr<guest::DomainHost> libvirt;  // null if this host's domains are not to be moved
   Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
-  Path system_root;  // for describe_system(); empty if other hosts share this one's system
+  Path system_root;        // for describe_system(); empty if other hosts share this one's system
   HookSettings hooks;
   std::optional<nova::HostSettings> nova;
   CpuLimiter* cpu_limiter = nullptr;            // to keep at what the drains allow; optional

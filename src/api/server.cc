@@ -1,6 +1,7 @@
 #include "api/server.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "base/json.h"
@@ -168,8 +169,13 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
       check_certificate();
       check_role(message, caller);
       check_origin(message);
-      const Request request{caller, message.method_string(), message.target(),
-                            std::move(message.body()), sent_after};
+      const auto has_client_left = [&] {
+        pollfd socket{stream.tls.next_layer().socket().native_handle(), POLLRDHUP, 0};
+        return ::poll(&socket, 1, 0) > 0;
+      };
+      const Request request{caller,           message.method_string(),
+                            message.target(), std::move(message.body()),
+                            sent_after,       has_client_left};
       response = co_await handler_(request);
     };
     http::status status = http::status::ok;

@@ -19,6 +19,7 @@ struct Request {
   std::string target;  // the path and the query, as sent
   std::string body;
   Time sent_after = now();  // its connection was accepted, or the reply before it was ready
+  std::function<bool()> has_client_left = [] { return false; };
 
   std::string_view path() const { return std::string_view(target).substr(0, target.find('?')); }
 };

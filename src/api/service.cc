@@ -112,16 +112,24 @@ Task<Response> Service::answer_change(const Request& request) {
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   }
   // A roll asks five times a second, and its racks refuse by themselves what would undo its steps.
-  if (!request.path().ends_with("/advance") && !request.path().ends_with("plans")) last_change_ = now();
+  if (!request.path().ends_with("/advance") && !request.path().ends_with("plans"))
+    last_change_ = now();
   co_return co_await routes_.answer(request);
 }
 
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
-  routes_.add<DrainRequest, Plan>("POST /v1/plans",
-                                  [this](auto in, auto& request) { return drains_.plan_drain(in, request.caller.name); });
+  routes_.add<DrainRequest, Plan>("POST /v1/plans", [this](auto in, auto& request) {
+    return drains_.plan_drain(in, request.caller.name);
+  });
   // Starts a drain, or finds the one that is emptying the same places.
-  routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
+  routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, const Request& request) {
+    const auto check_wanted = [&request] {
+      if (request.sent_after + kPromptRequest < now() && request.has_client_left())
+        throw Error(Error::kUnknown, "the client has given up this request");
+    };
+    return drains_.start_drain_for(in, request.caller.name, request.caller.name, check_wanted);
+  });
   // Says what a staging would send where, and changes nothing.
   routes_.add<StageRequest, Plan>("POST /v1/staging-plans",
                                   [this](auto in, auto&) { return stagings_.plan(in); });

@@ -1,5 +1,7 @@
 #include "cli/roll_run.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -21,13 +23,28 @@ constexpr Duration kProgressInterval = 2s;
 // misses it, so that a slow coordinator only delays the roll.
 constexpr Duration kFreshFor = 1s;
 
+// A command's processes inherit the writing end of a pipe, at a number that scripts do not use.
+constexpr int kLifeline = 99;
+
+struct Shell {
+  pid_t pid = 0;
+  int lifeline = -1;              // the reading end, which hangs up once they have all ended
+  std::optional<Time> succeeded;  // the shell itself
+};
+
 // The command shares our terminal, so that it can ask for a password, and Ctrl-C reaches it.
-pid_t start_shell(std::string command, const std::string& rack, bool to_stderr) {
+Shell start_shell(std::string command, const std::string& rack, bool to_stderr) {
   setenv("GANGWAY_RACK", rack.c_str(), 1);  // NOLINT(concurrency-mt-unsafe): the loop is at rest
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw system_error("making a pipe");
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (to_stderr) posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  constexpr int kSpare = STDERR_FILENO + 1;
+  posix_spawn_file_actions_adddup2(&actions, ends[1], kSpare);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kSpare + 1);
+  posix_spawn_file_actions_adddup2(&actions, kSpare, kLifeline);
+  posix_spawn_file_actions_addclose(&actions, kSpare);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t ignored_here;
@@ -41,9 +58,10 @@ pid_t start_shell(std::string command, const std::string& rack, bool to_stderr) 
   const int code = posix_spawn(&child, shell.c_str(), &actions, &attributes, words.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
+  ::close(ends[1]);
   errno = code;
   if (code != 0) throw system_error("starting /bin/sh");
-  return child;
+  return {.pid = child, .lifeline = ends[0]};
 }
 
 // Nothing while it runs, and then as in api::AdvanceRoll::Outcome.
@@ -58,16 +76,20 @@ std::optional<std::string> failure_of(pid_t child) {
 
 class Runner {
  public:
-  Runner(const api::Roll& roll, const RollCommands& commands) : commands_(commands) {
+  Runner(const api::Roll& roll, const RollCommands& commands)
+      : commands_(commands), settings_(roll.request()) {
     request_.set_runner(roll.request().runner());
   }
 
   api::Roll advance(Client& client, const std::string& id) {
-    std::erase_if(children_, [&](const auto& child) {
-      const auto failure = failure_of(child.second);
-      if (failure) add_outcome(child.first, *failure);
-      return failure.has_value();
-    });
+    for (auto child = children_.begin(); child != children_.end();) {
+      const auto failure = outcome_of(child->first, child->second);
+      if (failure) {
+        add_outcome(child->first, *failure);
+        ::close(child->second.lifeline);
+      }
+      child = failure ? children_.erase(child) : std::next(child);
+    }
     const int64_t asked = unix_ms();  // this clock also counts the time that a laptop sleeps
     auto roll = client.call<api::Roll>("POST /v1/rolls/" + id + "/advance", request_,
                                        {.reply = 40s, .for_ever = true});
@@ -90,6 +112,27 @@ class Runner {
   bool is_busy() const { return !children_.empty(); }
 
  private:
+  // What a command has left in the background may yet switch the rack off. With --reboots the new
+  // boots show when that is over.
+  std::optional<std::string> outcome_of(const Job& job, Shell& shell) const {
+    const bool is_news = !shell.succeeded;
+    if (is_news) {
+      auto failure = failure_of(shell.pid);
+      if (failure != "" || job.second != Rack::RUNNING || settings_.await_reboot()) return failure;
+    }
+    shell.succeeded = shell.succeeded.value_or(now());
+    pollfd hangup{shell.lifeline, 0, 0};
+    if (::poll(&hangup, 1, 0) > 0) return "";
+    if (is_news)
+      fmt::print(stderr, "{}: waiting for what its command has left in the background\n",
+                 job.first);
+    if (now() < *shell.succeeded + from_seconds(settings_.host_timeout_seconds())) return {};
+    throw Error(Error::kFailed,
+                "the command for {0} has left a process in the background; once that can do no "
+                "harm, repeat this with `--ran {0}`",
+                job.first);
+  }
+
   void start(const Job& job, const std::string& command) {
     if (!started_.insert(job).second) return;
     if (command.empty()) return add_outcome(job, "");
@@ -116,9 +159,10 @@ class Runner {
   }
 
   const RollCommands& commands_;
+  const api::RollRequest settings_;
   api::AdvanceRoll request_;
   std::set<Job> started_;
-  std::map<Job, pid_t> children_;
+  std::map<Job, Shell> children_;
   std::map<std::string, std::string> printed_;  // by rack
   Time next_progress_;
   Duration fresh_for_ = kFreshFor;

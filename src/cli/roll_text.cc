@@ -50,7 +50,10 @@ std::string what_next(const Roll& roll) {
     text += fmt::format("Drain {} goes on.\n", drain.id());
   for (const Roll::Rack& rack : roll.racks()) {
     if (roll.state() != Roll::CANCELLED || !ledger::may_be_running(rack)) continue;
-    text += fmt::format("Its command for {} may still run. That rack stays cordoned until the roll's client reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n", rack.name(), roll.id());
+    text += fmt::format(
+        "Its command for {} may still run. That rack stays cordoned until the roll's client "
+        "reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n",
+        rack.name(), roll.id());
   }
   if (roll.state() != Roll::STOPPED) return text;
   const char* advice =
@@ -71,7 +74,8 @@ std::string describe_plan(const api::RollPlan& plan) {
     for (const std::string& obstacle : rack.obstacles())
       notes += fmt::format("The roll would stop at {}. {}.\n", rack.name(), obstacle);
     if (!rack.shut_down().empty())
-      notes += fmt::format("In {}, these cannot move, and would be asked to shut down: {}.\n", rack.name(), joined(rack.shut_down()));
+      notes += fmt::format("In {}, these cannot move, and would be asked to shut down: {}.\n",
+                           rack.name(), joined(rack.shut_down()));
     if (!rack.inactive_domains().empty())
       notes += fmt::format("Shut off, and not moved: {}.\n", joined(rack.inactive_domains()));
   }

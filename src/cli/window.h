@@ -13,8 +13,8 @@ inline bool is_time_of_day(const std::string& text) { return text.find(':') != s
 // the next local time of day at which it ends, as in "06:00". Throws Error::kInvalid.
 Duration parse_window(const std::string& text, std::time_t from = std::time(nullptr));
 
-// The end of a window that is given as a time of day, and otherwise 0. A length would slip by as long
-// as the request waits for a coordinator.
+// The end of a window that is given as a time of day, and otherwise 0. A length would slip by as
+// long as the request waits for a coordinator.
 int64_t end_unix_ms(const std::string& text);
 
 }  // namespace gangway::cli

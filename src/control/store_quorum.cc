@@ -73,7 +73,8 @@ StoreQuorum::Places StoreQuorum::places_of(const proto::DrainRecord& drain) cons
 StoreQuorum::Places StoreQuorum::leaving() const {
   const Names going_down = racks_going_down(records_);
   const auto is_leaving = [&](const std::string& host) {
-    return going_down.contains(records_.rack_of(host)) || records_.drain_of(host) != nullptr || records_.may_be_switched_off(host);
+    return going_down.contains(records_.rack_of(host)) || records_.drain_of(host) != nullptr ||
+           records_.may_be_switched_off(host);
   };
   Places places;
   for (const auto& [rack, hosts] : records_.racks()) {

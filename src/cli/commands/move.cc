@@ -75,7 +75,8 @@ void add_move_commands(CLI::App& app, Invocation& invocation) {
       ->required();
   command = add(app, "uncordon", "Let racks or hosts take guests again", uncordon);
   command->add_option("PLACE", options->names, "Racks or hosts")->required();
-  command->add_flag("--return", options->brings_back, "Bring the guests that were drained back to their hosts");
+  command->add_flag("--return", options->brings_back,
+                    "Bring the guests that were drained back to their hosts");
   command->add_flag("--force", options->is_forced, "Lift other administrators' cordons too");
   const size_t own_options = command->get_options().size();
   add_drain_options(command, *options);

@@ -143,7 +143,8 @@ void cancel(Invocation& invocation, const Options& options) {
   Client& client = invocation.client();
   api::CancelRoll request;
   request.set_ended(options.has_ended);
-  const auto roll = client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel", request);
+  const auto roll =
+      client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel", request);
   invocation.show(to_json(roll), describe_roll(roll));
 }
 
@@ -200,7 +201,9 @@ void add_roll_commands(CLI::App& app, Invocation& invocation) {
     command->add_option("ROLL", options->id,
                         "The roll's id (default: the open roll, or else the latest)");
   }
-  rolls.get_subcommand("cancel")->add_flag("--ended", options->has_ended, "You have made sure that its commands have ended, and that no host is yet to go down");
+  rolls.get_subcommand("cancel")->add_flag(
+      "--ended", options->has_ended,
+      "You have made sure that its commands have ended, and that no host is yet to go down");
 }
 
 }  // namespace gangway::cli

@@ -112,13 +112,15 @@ Task<SafetyEvidence> Closer::wait_for_hosts() {
   for (Duration rest = kFirstHostsPoll;; rest = std::min(2 * rest, kHostsPollInterval)) {
     SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
     // Paused copies are not worth a wait if the drain cannot end as safe anyway.
-    if (!evidence.with_spare_copies.empty() && !why_not_emptied(cluster_.records, state_.record).empty()) {
+    if (!evidence.with_spare_copies.empty() &&
+        !why_not_emptied(cluster_.records, state_.record).empty()) {
       state_.awaited_on_hosts.clear();
       co_return evidence;
     }
     std::string in_use = why_hosts_are_in_use(cluster_, state_.record, evidence);
     if (!in_use.empty() && evidence.with_spare_copies.empty()) in_use.insert(0, "libvirt: ");
-    state_.awaited_on_hosts = in_use.empty() ? why_logs_are_needed(cluster_, state_.record, evidence.logs) : in_use;
+    state_.awaited_on_hosts =
+        in_use.empty() ? why_logs_are_needed(cluster_, state_.record, evidence.logs) : in_use;
     const std::string in_nova = awaited_nova_task(cluster_.records, state_.record, evidence);
     if (state_.awaited_on_hosts.empty()) state_.awaited_on_hosts = in_nova;
     if (state_.awaited_on_hosts.empty() || is_wait_in_vain(state_, evidence) || now() >= deadline ||
@@ -159,7 +161,8 @@ Task<> Closer::close() {
       std::ranges::all_of(hosts_to_be_sure_of(cluster_.records, record), [&](auto& host) {
         return cluster_.ledger.unreadable_record_about(host).empty() &&
                (cluster_.inventory.knows(host) ||
-                (evidence.survey.of(host).kind == HostAnswer::kOff && cluster_.fencing.stays_off(host)));
+                (evidence.survey.of(host).kind == HostAnswer::kOff &&
+                 cluster_.fencing.stays_off(host)));
       });
   record.set_result(cancelled          ? proto::DrainRecord::CANCELLED
                     : empty && is_sure ? proto::DrainRecord::DRAINED

@@ -172,7 +172,8 @@ void foresee_shutdowns(const ClusterView& cluster, const Names& stuck, api::Plan
   if (!plan.obstacles().empty()) return;
   for (const api::PlannedMove& move : plan.moves()) {
     if (move.refused().empty()) continue;
-    if (!stuck.contains(move.guest()) || move.refused() == LibvirtHosts::kUnanswered || !may_be_shut_down(cluster, move.guest()))
+    if (!stuck.contains(move.guest()) || move.refused() == LibvirtHosts::kUnanswered ||
+        !may_be_shut_down(cluster, move.guest()))
       return plan.clear_shut_down();
     plan.add_shut_down(move.guest());
   }
@@ -189,7 +190,8 @@ std::string why_it_stays_down(const proto::GuestRecord& guest) {
 
 // Why a guest would be refused, whatever the other hosts are like.
 std::string why_it_cannot_leave(const proto::GuestRecord& guest, const std::string& unmovable) {
-  if (guest.state() == proto::GuestRecord::FAILED) return "it could not be restarted: " + guest.last_error();
+  if (guest.state() == proto::GuestRecord::FAILED)
+    return "it could not be restarted: " + guest.last_error();
   const std::string reason = why_it_stays_down(guest);
   return reason.empty() ? unmovable : "it does not run: " + reason;
 }
@@ -259,7 +261,8 @@ Task<api::RollPlan::Rack> foresee_rack(ClusterView& cluster, std::string name) {
   const SafetyEvidence evidence = co_await ask_libvirts(cluster, cluster.records.hosts_in(drain));
   const auto unmovable = co_await cluster.libvirt.find_unmovable(drain);
   api::Plan plan;
-  for (const std::string& each : foresee_obstacles(cluster, drain, evidence)) plan.add_obstacles(each);
+  for (const std::string& each : foresee_obstacles(cluster, drain, evidence))
+    plan.add_obstacles(each);
   api::RollPlan::Rack rack;
   rack.set_name(name);
   Names stuck;

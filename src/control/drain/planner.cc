@@ -137,7 +137,9 @@ class Planner {
     const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, to_.permitted)
                                                 : NovaLimits::Refusal{reason, !fit.unsure.empty()};
     if (why.empty()) return false;
-    unfit_.push_back({.move = refused_move(guest, why), .may_fit_later = may_pass, .cannot_move = !reason.empty() && !may_pass});
+    unfit_.push_back({.move = refused_move(guest, why),
+                      .may_fit_later = may_pass,
+                      .cannot_move = !reason.empty() && !may_pass});
     return true;
   }
 

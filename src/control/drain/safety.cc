@@ -19,7 +19,8 @@ std::string why_in_use(const ClusterView& cluster, const std::string& host,
   Names spared;
   for (const std::string& name : stopping) {
     const proto::GuestRecord* guest = cluster.records.guest(name);
-    if (guest != nullptr && guest->owner() == host) spared.insert(guest->definition().libvirt().uuid());
+    if (guest != nullptr && guest->owner() == host)
+      spared.insert(guest->definition().libvirt().uuid());
   }
   for (const auto& [uuid, domain] : listing.domains) {
     if (listing.has_process_of(uuid) && !spared.contains(uuid))
@@ -51,7 +52,8 @@ Names unconfirmed_sources(const Records& records, const proto::DrainRecord& drai
 // An emulated guest's move commits without a source that is cut off, and the ledger then forgets
 // its paused copy. A drain is never safe afterwards if, at its end, a source had such a copy or was
 // silent.
-Names hosts_with_spare_copies(const ClusterView& cluster, const proto::DrainRecord& drain, const RollCall& roll) {
+Names hosts_with_spare_copies(const ClusterView& cluster, const proto::DrainRecord& drain,
+                              const RollCall& roll) {
   if (!cluster.records.open_drains().contains(drain.gang().id())) return {};
   Names sources = unconfirmed_sources(cluster.records, drain);
   std::erase_if(sources, [&](const std::string& host) {
@@ -110,8 +112,8 @@ std::vector<std::string> inactive_domains(const ClusterView& cluster,
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
   Names hosts;
   for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
-  // Nova comes first, so that libvirt lists an instance whose task has just ended. But only a host's
-  // list says that it is Nova's, so a host's first list is followed by a second round.
+  // Nova comes first, so that libvirt lists an instance whose task has just ended. But only a
+  // host's list says that it is Nova's, so a host's first list is followed by a second round.
   SafetyEvidence evidence;
   for (int round = 0; round < 2; ++round) {
     const NovaTasks nova_tasks = co_await find_nova_tasks(cluster, hosts);
@@ -126,7 +128,8 @@ Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::Dr
   for (const auto& drain : drains)
     evidence.with_spare_copies.merge(hosts_with_spare_copies(cluster, drain, evidence.processes));
   evidence.logs = co_await list_open_logs(cluster, drains);
-  for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.survey.began);
+  for (const auto& drain : drains)
+    co_await cluster.quorum.refresh_for(drain, evidence.survey.began);
   co_return evidence;
 }
 
@@ -166,7 +169,8 @@ std::string why_silence_matters(const ClusterView& cluster, const std::string& h
   return why_unknown(host, answer);
 }
 
-std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence, size_t expected) {
+std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence,
+                             size_t expected) {
   if (evidence.unanswered.contains(host)) return host + " has not said which processes it runs";
   const proto::LastWork::Running& system = value_at(evidence.processes.systems, host);
   if (system.qemus() <= expected) return "";
@@ -195,7 +199,8 @@ std::string why_hosts_are_in_use(const ClusterView& cluster, const proto::DrainR
   return "";
 }
 
-std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain, const Names& stopping) {
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain,
+                            const Names& stopping) {
   const ledger::Ledger& ledger = records.ledger;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
     if (!dispute.record.has_mark()) continue;  // it is only silent

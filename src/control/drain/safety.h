@@ -31,7 +31,8 @@ std::string why_hosts_are_in_use(const ClusterView& cluster, const proto::DrainR
                                  const SafetyEvidence& evidence, const Names& stopping = {});
 
 // The part of that which is about one host's QEMUs, of which `expected` are accounted for.
-std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence, size_t expected);
+std::string why_qemu_matters(const std::string& host, const SafetyEvidence& evidence,
+                             size_t expected);
 
 // The part of that which is about Nova's own tasks. It completes "it waits for".
 std::string awaited_nova_task(const Records& records, const proto::DrainRecord& drain,
@@ -42,7 +43,8 @@ std::string why_silence_matters(const ClusterView& cluster, const std::string& h
                                 const SafetyEvidence& evidence);
 
 // The part of that which is about guests and their images.
-std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain, const Names& stopping = {});
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain,
+                            const Names& stopping = {});
 
 // By host: the revision at which the last drain that left it empty has ended.
 std::map<std::string, etcd::Revision> last_emptied(const Records& records);

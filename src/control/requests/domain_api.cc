@@ -179,7 +179,8 @@ void check_no_rival(const ClusterView& cluster, const proto::MoveRecord& move,
                     const std::string& keeper, const SafetyEvidence& evidence) {
   const std::string& uuid = move.domain().definition().libvirt().uuid();
   for (const std::string& end : {keeper, move.source(), move.destination()}) {
-    if (cluster.records.rack_of(end).empty() || (end != keeper && evidence.survey.of(end).kind == HostAnswer::kOff))
+    if (cluster.records.rack_of(end).empty() ||
+        (end != keeper && evidence.survey.of(end).kind == HostAnswer::kOff))
       continue;
     std::string why = why_silence_matters(cluster, end, evidence);
     if (why.empty() && !cluster.inventory.error(end).empty())

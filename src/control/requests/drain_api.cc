@@ -112,7 +112,8 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
   const auto enter = [&](State::State state, std::string done) {
     if (drain.state() == state) return std::string();
     if (drain.state() == State::PAUSED && drain.paused_unix_ms() != 0)
-      drain.set_paused_ms(drain.paused_ms() + std::max<int64_t>(0, unix_ms() - drain.paused_unix_ms()));
+      drain.set_paused_ms(drain.paused_ms() +
+                          std::max<int64_t>(0, unix_ms() - drain.paused_unix_ms()));
     drain.set_paused_unix_ms(state == State::PAUSED ? unix_ms() : 0);
     drain.set_state(state);
     return done;
@@ -203,8 +204,8 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
   throw Error(Error::kUnknown, "the store has only just been found, and hosts may yet dispute it");
 }
 
-Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor, std::function<void()> check_roll) {
-  const std::string holder = check_roll ? ledger::kRoll : actor;
+Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor,
+                                           std::string holder, std::function<void()> check_wanted) {
   const Names homes(request.return_to().begin(), request.return_to().end());
   const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
@@ -252,14 +253,16 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     id = drain_of_request(records_, drain, request);  // another with its id may have overtaken it
     if (!id.empty()) return {};
-    if (check_roll) check_roll();
+    check_wanted();
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
-      if (check_roll) {
-        stage_place(records_, transaction, place, ledger::retake_cordon_for_roll(records_.place(place), ledger_.cache.revision()));
+      if (holder == ledger::kRoll) {
+        stage_place(
+            records_, transaction, place,
+            ledger::retake_cordon_for_roll(records_.place(place), ledger_.cache.revision()));
       } else {
         stage_cordon(records_, transaction, place, holder);
       }
@@ -281,8 +284,12 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
       return event;
     }
     // A repeat finds the drain by this event.
-    const auto is_cordoned = [&](const std::string& place) { return records_.place(place).cordoned(); };
-    if (request.request_id() == 0 && homes.empty() && std::ranges::all_of(drain.places(), is_cordoned)) return {};
+    const auto is_cordoned = [&](const std::string& place) {
+      return records_.place(place).cordoned();
+    };
+    if (request.request_id() == 0 && homes.empty() &&
+        std::ranges::all_of(drain.places(), is_cordoned))
+      return {};
     event.kind = homes.empty() ? "cordon" : "uncordon";
     event.text = homes.empty() ? "takes no more guests" : "takes guests again";
     event.request_id = request.request_id();

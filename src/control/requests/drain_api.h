@@ -12,13 +12,13 @@ class DrainApi {
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
   // These two throw kConflict if the store cannot spare its members in those places.
-  // A roll gives `check_roll`, which throws if it no longer wants the drain. The cordons are then
-  // the roll's, and not the actor's.
-  Task<api::Drain> start_drain(api::DrainRequest request, std::string actor) {
-    return start_drain_for(std::move(request), std::move(actor), nullptr);
+  // The cordons are taken or lifted for `holder`. `check_wanted` is called last, and throws if the
+  // drain is no longer wanted.
+  Task<api::Drain> start_drain_for(api::DrainRequest request, std::string actor, std::string holder,
+                                   std::function<void()> check_wanted);
+  Task<api::Drain> start_drain(api::DrainRequest request, const std::string& actor) {
+    return start_drain_for(std::move(request), actor, actor, [] {});
   }
-  Task<api::Drain> start_drain_for(api::DrainRequest request, std::string actor,
-                                   std::function<void()> check_roll);
   Task<api::Plan> plan_drain(api::DrainRequest request, std::string_view holder = "");
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);

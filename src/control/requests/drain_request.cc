@@ -83,7 +83,8 @@ void check_max_pause(uint64_t microseconds) {
 
 void resolve_deadline(api::DrainRequest& request) {
   if (request.deadline_unix_ms() == 0) return;
-  if (request.deadline_unix_ms() <= unix_ms()) throw Error(Error::kConflict, "the deadline has passed");
+  if (request.deadline_unix_ms() <= unix_ms())
+    throw Error(Error::kConflict, "the deadline has passed");
   request.set_deadline_seconds((request.deadline_unix_ms() - unix_ms()) / 1e3);
 }
 

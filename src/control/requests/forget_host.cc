@@ -32,7 +32,8 @@ bool is_known_empty(const ClusterView& cluster, const std::string& host) {
   const Listing& last = cluster.inventory.listing(host);
   const auto runs = [&](const auto& domain) { return last.has_process_of(domain.first); };
   return (has_kept_guests_out(host) || has_kept_guests_out(records.rack_of(host))) &&
-         (cluster.ledger.hosts.revision(host) < emptied || last.digest != 0) && std::ranges::none_of(last.domains, runs);
+         (cluster.ledger.hosts.revision(host) < emptied || last.digest != 0) &&
+         std::ranges::none_of(last.domains, runs);
 }
 
 void check_may_forget(const ClusterView& cluster, const std::string& host, bool is_off) {

@@ -38,7 +38,8 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
     if (!(seconds >= 0 && seconds <= kMaxSeconds))
       throw Error(Error::kInvalid, "a roll's window and its timeout must be from 0 to a year");
   }
-  if (request.until_unix_ms() < 0) throw Error(Error::kInvalid, "a roll's window cannot end before 1970");
+  if (request.until_unix_ms() < 0)
+    throw Error(Error::kInvalid, "a roll's window cannot end before 1970");
   if (request.at_once() == 0) request.set_at_once(1);
   if (request.host_timeout_seconds() == 0) request.set_host_timeout_seconds(kDefaultHostTimeout);
   api::DrainRequest drain = request.drain();
@@ -122,7 +123,8 @@ Roll new_roll(const api::RollRequest& request, const std::string& actor) {
 void stage_removal_of_oldest(const Records& records, etcd::Transaction& transaction) {
   std::map<etcd::Revision, std::string> ended;
   for (const auto& [id, stored] : records.rolls.all()) {
-    if (!is_open(stored.record) && racks_going_down(records, stored.record).empty()) ended[stored.revision] = id;
+    if (!is_open(stored.record) && racks_going_down(records, stored.record).empty())
+      ended[stored.revision] = id;
   }
   if (ended.size() >= kEndedRollsKept)
     records.rolls.erase(transaction, ended.begin()->second, ended.begin()->first);
@@ -152,7 +154,8 @@ Task<api::RollPlan> RollApi::plan(api::RollRequest request) {
   for (size_t i = 0; i < racks.size(); ++i) {
     const std::string& name = racks[i];
     api::RollPlan::Rack& rack = *plan.add_racks() = foreseen[i];
-    if (const auto why = why_going_down(records_, name); is_new && !why.empty()) rack.add_obstacles(why);
+    if (const auto why = why_going_down(records_, name); is_new && !why.empty())
+      rack.add_obstacles(why);
     if (needed.contains(name)) rack.add_obstacles(needed.at(name));
     // The guests of the very first racks find none that is done.
     const bool is_first = std::cmp_less_equal(plan.racks_size(), request.at_once());
@@ -160,7 +163,8 @@ Task<api::RollPlan> RollApi::plan(api::RollRequest request) {
         request.return_guests() || (is_first && std::ssize(racks) == request.racks_size());
     plan.set_moves(plan.moves() + rack.guests() * (twice ? 2 : 1));
     memory += rack.memory_bytes() * (twice ? 2.0 : 1.0);
-    if (busy < racks.size() && i / request.at_once() == busy / request.at_once()) first.add_places(name);
+    if (busy < racks.size() && i / request.at_once() == busy / request.at_once())
+      first.add_places(name);
   }
   if (first.places().empty() || !needed.empty()) co_return plan;
   *plan.mutable_first() = co_await DrainApi(coordinator_).plan_drain(first);

@@ -43,7 +43,8 @@ Names drains_of_open_roll(const Records& records, const std::string& name) {
   Names drains;
   for (const auto& [id, stored] : records.rolls.all()) {
     for (const api::Roll::Rack& rack : stored.record.racks()) {
-      if (!is_open(stored.record) || rack.name() != name || rack.step() == api::Roll::Rack::DONE) continue;
+      if (!is_open(stored.record) || rack.name() != name || rack.step() == api::Roll::Rack::DONE)
+        continue;
       drains.insert(rack.drains().begin(), rack.drains().end());
       drains.insert(rack.drain());
     }
@@ -65,11 +66,13 @@ Names last_drains_of(const Records& records, const std::string& place) {
   const Names of_roll = drains_of_open_roll(records, place);
   Names drains;
   for (const auto& [start, id] : by_start) {
-    if (start >= (began != 0 ? began : by_start.rbegin()->first) || of_roll.contains(id)) drains.insert(id);
+    if (start >= (began != 0 ? began : by_start.rbegin()->first) || of_roll.contains(id))
+      drains.insert(id);
   }
   if (!drains.empty()) return drains;
   throw Error(Error::kNotFound,
-              "no drain of {} is kept from its last cordon, so its guests are not known; leave out --return, and see "
+              "no drain of {} is kept from its last cordon, so its guests are not known; leave out "
+              "--return, and see "
               "`gangway vm move`",
               place);
 }
@@ -102,7 +105,8 @@ std::map<std::string, std::vector<const proto::MoveRecord*>> trails(const Record
     auto& trail = found[present_name(records, *move)];
     const DrainRecord::Kind kind = records.ledger.drains.find(move->gang())->kind();
     if (kind == DrainRecord::EMPTY_PLACES) trail.push_back(move);
-    if (kind != DrainRecord::RETURN_GUESTS || move->outcome() != proto::MoveRecord::COMMITTED) continue;
+    if (kind != DrainRecord::RETURN_GUESTS || move->outcome() != proto::MoveRecord::COMMITTED)
+      continue;
     while (!trail.empty() && trail.back()->source() != move->destination()) trail.pop_back();
     if (!trail.empty()) trail.pop_back();
   }

@@ -39,7 +39,8 @@ Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack r
   if (why.empty()) why = name_failing(in_old_boot, "has not rebooted", [](auto&) { return true; });
   for (const auto& [host, system] : call.systems) {
     if (why.empty() && !system.going_down().empty())
-      why = fmt::format("{} is about to go down, or still booting ({})", host, excerpt(system.going_down()));
+      why = fmt::format("{} is about to go down, or still booting ({})", host,
+                        excerpt(system.going_down()));
   }
   if (!why.empty()) co_return why;
   const HostSurvey survey = co_await survey_hosts(cluster, hosts);

@@ -29,7 +29,8 @@ void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
 }
 
 void count_work(Roll::Rack& rack) {
-  rack.set_work_seconds(rack.work_seconds() + std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
+  rack.set_work_seconds(rack.work_seconds() +
+                        std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
 }
 
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
@@ -144,8 +145,9 @@ Task<> Roller::advance(api::AdvanceRoll request) {
     return roll_.state() == Roll::RUNNING && rack.step() == step;
   };
   for (Rack& rack : *roll_.mutable_racks()) {
-    if (roll_.state() == Roll::RUNNING && rack.step() != Rack::DONE && !ledger::may_be_running(rack) &&
-        cluster_.records.hosts_in(rack.name()).empty() && cluster_.ledger.hosts.unreadable().empty()) {
+    if (roll_.state() == Roll::RUNNING && rack.step() != Rack::DONE &&
+        !ledger::may_be_running(rack) && cluster_.records.hosts_in(rack.name()).empty() &&
+        cluster_.ledger.hosts.unreadable().empty()) {
       co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
     }
     if (is_at(rack, Rack::BOOTING)) co_await await_hosts(rack);
@@ -272,8 +274,10 @@ Task<> Roller::start_drain(Rack& rack) {
   }
   api::Drain drain;
   DrainApi drains(coordinator_);
+  const std::string holder = ledger::kRoll;
   const std::function<void()> check = [this] { check_unchanged(); };
-  if (const auto error = co_await try_await(drains.start_drain_for(request, actor_, check), drain)) {
+  if (const auto error =
+          co_await try_await(drains.start_drain_for(request, actor_, holder, check), drain)) {
     if (error->kind() == Error::kUnknown) throw Error(*error);
     const Duration patience = error->kind() == Error::kConflict ? kPatience : 0s;
     co_return co_await wait_or_stop(rack, patience, Roll::REFUSED, error->what());
@@ -342,7 +346,8 @@ Task<> Roller::reopen(Rack& rack) {
     return Uncordon(cluster_.records, {rack.name()}, {.holder = ledger::kRoll});
   };
   const Names hosts = cluster_.records.hosts_in(rack.name());
-  const proto::DrainRecord* other = hosts.empty() ? nullptr : cluster_.records.drain_of(*hosts.begin());
+  const proto::DrainRecord* other =
+      hosts.empty() ? nullptr : cluster_.records.drain_of(*hosts.begin());
   if (other != nullptr && has(other->places(), rack.name())) {
     const std::string why = fmt::format("drain {} is emptying it again", other->gang().id());
     co_return co_await wait_or_stop(rack, kPatience, Roll::REFUSED, why);
@@ -351,7 +356,8 @@ Task<> Roller::reopen(Rack& rack) {
   set_step(rack, Rack::DONE);
   const StageMore lift = [&](etcd::Transaction& to) { uncordon().stage(to); };
   std::string text = "is done";
-  if (!rack.cordoned_for().empty()) text += ", and stays cordoned for " + listed(rack.cordoned_for());
+  if (!rack.cordoned_for().empty())
+    text += ", and stays cordoned for " + listed(rack.cordoned_for());
   co_await save_with(rack.name(), text, lift);
   if (!cluster_.records.place(rack.name()).cordoned())
     cluster_.term.announce({actor_, "uncordon", rack.name(), "", "takes guests again"});

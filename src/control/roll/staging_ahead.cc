@@ -48,7 +48,8 @@ Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string ac
       continue;
     }
     if (request.to().empty() && !roll.request().return_guests()) {
-      rack.set_waiting_for("it is not staged, since its guests are to go to a rack that is not done yet");
+      rack.set_waiting_for(
+          "it is not staged, since its guests are to go to a rack that is not done yet");
       continue;
     }
     api::Drain staging;

@@ -176,5 +176,73 @@ TEST_F(RollTest, NoRackIsStartedThatWouldEndTooLate) {
   });
 }
 
+TEST_F(RollTest, ItLeavesTheCordonOfADrainThatCameMeanwhile) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    EXPECT_TRUE((co_await drain("r1")).safe_to_switch_off());
+    co_await depose();
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+    EXPECT_THAT(roll_.racks(0).cordoned_for(), ElementsAre("ada"));
+    api::DrainRequest back;
+    back.add_return_to("r1");
+    EXPECT_EQ(co_await failure_of(drain_api().start_drain(back, "bob")), Error::kConflict);
+    EXPECT_TRUE(coordinator().records().place("r1").cordoned());
+  });
+}
+
+TEST_F(RollTest, ACancelledRollHoldsItsRackUntilItsCommandHasEnded) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    const api::AdvanceRoll its_end = next_;
+    api::CancelRoll cancel;
+    cancel.set_id(roll_.id());
+    co_await rolls().cancel(cancel, "bob");
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    co_await start_client(all_);
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).step(), Roll::Rack::WAITING);
+    EXPECT_THAT(roll_.racks(0).waiting_for(), HasSubstr("--ended"));
+    co_await rolls().advance(its_end, "ada");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+TEST_F(RollTest, ATimeOfDayThatHasPassedOnTheWayStartsNoRack) {
+  test([&]() -> Task<> {
+    request_.set_until_seconds(3600);
+    request_.set_until_unix_ms(unix_ms() - 1);
+    co_await start_client(all_);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.cause(), Roll::WINDOW);
+    EXPECT_THAT(commands_, ElementsAre());
+  });
+}
+
+TEST_F(RollTest, AFailedCommandCountsAsWorkAndAPauseDoesNotCountAsDraining) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    co_await start_client(all_);
+    while (roll_.racks(0).drain().empty()) co_await advance();
+    api::UpdateDrain update;
+    update.set_id(roll_.racks(0).drain());
+    update.set_action(api::UpdateDrain::PAUSE);
+    co_await drain_api().update_drain(update, "ada");
+    co_await sleep(200ms);
+    update.set_action(api::UpdateDrain::RESUME);
+    racks_->hold_orders = false;
+    const api::Drain ended = co_await finish(co_await drain_api().update_drain(update, "ada"));
+    while (commands_.empty()) co_await advance();
+    co_await sleep(200ms);
+    next_.mutable_outcomes(0)->set_failure("has failed");
+    co_await advance_to_the_end();
+    EXPECT_LT(roll_.racks(0).drain_seconds(), ended.elapsed_seconds() - 0.15);
+    EXPECT_GT(roll_.racks(0).work_seconds(), 0.15);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -1,4 +1,5 @@
 // Drains of chosen guests.
+#include "control/controllers/record_gc.h"
 #include "domains_fixture.h"
 
 namespace gangway::control {
@@ -36,6 +37,19 @@ TEST_F(CoordinatorTest, GuestsReturnFromWhereverLaterDrainsHaveTakenThem) {
     EXPECT_EQ((co_await finish(co_await start(back))).moves().committed(), 12);
     const api::VmList list = guest_api().list_vms();
     for (const api::Vm& vm : list.vms()) EXPECT_THAT(vm.name(), testing::StartsWith(vm.host()));
+  });
+}
+
+TEST_F(DomainsTest, ADrainIsKeptForAsLongAsItsCordon) {
+  test([&]() -> Task<> {
+    const api::Drain first = co_await drain(kSource, "r2");
+    for (int i = 0; i < 21; ++i) co_await drain(kSource);
+    co_await gc_records(cluster());
+    api::DrainRequest back;
+    back.add_return_to(kSource);
+    co_await finish(co_await start(back));
+    EXPECT_EQ(vm().host(), kSource);
+    co_await eventually([&] { return cluster().ledger.drains.find(first.id()) == nullptr; });
   });
 }
 

@@ -218,5 +218,45 @@ TEST_F(StoreQuorumTest, TheRackOfTheLastControlDaemonThatAnswersIsNeeded) {
   });
 }
 
+TEST_F(StoreQuorumTest, ARackIsRecognisedInAnotherSpelling) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "R1");
+    co_await put_control_host("c2", "r-01");
+    co_await expect_refusal("r1");
+    EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, AMemberWithAnotherNameThanItsControlHostIsKnownByItsAddress) {
+  // Only the placing of members reads these two. Nothing listens at the control hosts' port.
+  for (const char* member : {"c1", "c2"}) settings_.store_members[member] = "localhost:2";
+  test([&]() -> Task<> {
+    proto::ControlSettings control;
+    control.set_address("localhost:1");
+    control.set_rack("r1");
+    co_await store_.put(coordinator().records().settings.key("ctl"), control.SerializeAsString());
+    co_await expect_refusal("r1");
+  });
+}
+
+TEST_F(StoreQuorumTest, AMemberIsNotCountedOnWhileARollsCommandRunsInItsRack) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "r2");
+    co_await put_control_host("c2", "r3");
+    co_await racks_->add_libvirt("r2-h01");
+    RollApi rolls(coordinator());
+    api::RollRequest request;
+    request.add_racks("r2");
+    request.set_runner(7);
+    api::AdvanceRoll next;
+    next.set_id((co_await rolls.start(request, "ada")).id());
+    next.set_runner(7);
+    while ((co_await rolls.advance(next, "ada")).run_now().empty()) co_await sleep(10ms);
+    racks_->start_domain("r2-h01", "web", 1, kGuest);
+    co_await eventually([&] { return guests_in("r2") == 1; });
+    co_await expect_refusal("r3");
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -70,6 +70,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [failover.md](failover.md) | What a failure at peak load costs a drain |
 | [headroom.md](headroom.md) | Headroom, vCPUs and separate racks |
 | [roll.md](roll.md) | Rolls, chosen moves and lost guests |
+| [cordon-holders.md](cordon-holders.md) | Who may lift a cordon |
 | [staging-control.md](staging-control.md) | A staging's record, its adoption by a drain, and rolls |
 
 ## The ledger, the store and the vault

@@ -10,10 +10,16 @@ Path target_of(const Path& link) {
   return std::filesystem::read_symlink(link, has_ended);
 }
 
-bool runs_a_guest(const Path& process, const Path& network) {
+bool is_of_this_host(const Path& process, const Path& root) {
+  std::error_code has_none;
+  return target_of(process / "ns/net") == target_of(root / "proc/self/ns/net") ||
+         equivalent(process / "root/run/libvirt", root / "run/libvirt", has_none);
+}
+
+bool runs_a_guest(const Path& process, const Path& root) {
   const std::string program = target_of(process / "exe").filename();
   if (!program.starts_with("qemu-system-") && !program.starts_with("qemu-kvm")) return false;
-  if (target_of(process / "ns/net") != network) return false;
+  if (!is_of_this_host(process, root)) return false;
   try {
     // libvirt starts one with no machine, to learn what QEMU can do.
     constexpr std::string_view kProbe("\0-machine\0none", 14);
@@ -26,11 +32,10 @@ bool runs_a_guest(const Path& process, const Path& network) {
 }  // namespace
 
 void describe_system(proto::LastWork::Running& into, const Path& root) {
-  const Path network = target_of(root / "proc/self/ns/net");
   std::error_code failure;
   for (std::filesystem::directory_iterator process(root / "proc", failure), end;
        !failure && process != end; process.increment(failure)) {
-    if (!runs_a_guest(process->path(), network)) continue;
+    if (!runs_a_guest(process->path(), root)) continue;
     into.set_qemu("process " + process->path().filename().string());
     into.set_qemus(into.qemus() + 1);
   }

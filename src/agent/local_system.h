@@ -6,8 +6,8 @@
 
 namespace gangway::agent {
 
-// Sets `qemu`, `qemus` and `going_down`. A QEMU in another network namespace is another host's, as
-// in a container. It blocks.
+// Sets `qemu`, `qemus` and `going_down`. A QEMU that shares neither our network nor our
+// /run/libvirt is another host's, as in a container. It blocks.
 void describe_system(proto::LastWork::Running& into, const Path& root);
 
 }  // namespace gangway::agent

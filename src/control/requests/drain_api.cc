@@ -7,6 +7,7 @@
 #include "control/reconciler.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
+#include "control/requests/route_checks.h"
 #include "control/reserves.h"
 #include "control/staging/record.h"
 #include "ledger/server/disputes.h"
@@ -29,35 +30,6 @@ void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& 
   throw Error(Error::kConflict,
               "{} could not be switched off: {}; drain fewer control hosts at a time",
               listed(drain.places()), reason);
-}
-
-// A coordinator that has not heard from a host lists none of its domains. They may still run, so a
-// return must not call them gone.
-void check_missing_guests_have_gone(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  std::map<std::string, const proto::MoveRecord*> last_moves;
-  for (const ledger::Route& route : drain.routes()) {
-    if (cluster.records.guest(route.guest()) == nullptr)
-      last_moves[route.guest()] = &proto::MoveRecord::default_instance();
-  }
-  if (last_moves.empty()) return;
-  for (const auto& [name, stored] : cluster.ledger.moves.all()) {
-    const auto last = last_moves.find(stored.record.guest());
-    if (last != last_moves.end() &&
-        stored.record.handed_over_unix_ms() > last->second->handed_over_unix_ms()) {
-      last->second = &stored.record;
-    }
-  }
-  for (const auto& [guest, move] : last_moves) {
-    const std::string& host = move->destination();
-    if (!move->has_domain() || cluster.ledger.hosts.find(host) == nullptr ||
-        cluster.inventory.knows(host) || cluster.fencing.is_known_off(host)) {
-      continue;
-    }
-    throw Error(Error::kConflict,
-                "{0} went to {1}, which has not said what it runs; bring that host back, or run "
-                "`gangway host confirm-off {1}` if it has lost power, or leave out --return",
-                guest, host);
-  }
 }
 
 // Returns the drain that a request with this id has joined or started; nothing if there is none.
@@ -220,6 +192,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   resolve_deadline(request);
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
+  co_await check_guests_in_place_run(reconciler->cluster, drain);
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
     const api::Plan plan = co_await plan_drain(request, holder);
@@ -310,6 +283,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_missing_guests_have_gone(cluster, drain);
   const Time asked = now();
+  co_await check_guests_in_place_run(cluster, drain);
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);

@@ -2,9 +2,6 @@
 in Gangway, and the return goes by name. It says that no host lists its guest, leaves it away, and exits
 with 0. Control: the other domain has another name."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 from virt import incoming_qemus_held, move_files
 

@@ -1,9 +1,6 @@
 """A return is to go by the drains "since the cordon". With none, it takes the last one before it, which
 was returned long ago, and so undoes a later `vm move`. Control: r01 is drained, and not only cordoned."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

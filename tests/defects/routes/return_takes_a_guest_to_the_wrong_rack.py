@@ -2,9 +2,6 @@
 r01, where it was only parked, and exits with 0. The name that sorts first wins.
 Control: the same with the racks' names exchanged."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

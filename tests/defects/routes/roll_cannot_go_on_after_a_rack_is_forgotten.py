@@ -3,9 +3,6 @@
 In the control one of the rack's two hosts comes back.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 
 from faults_lab import Bug, CONTROL, SOURCE, attempt, run
 from domains import Fleet

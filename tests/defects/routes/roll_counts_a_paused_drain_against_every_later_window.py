@@ -3,8 +3,7 @@
 With a pause from one night to the next, the roll can never go on with --until. The control does not pause.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
+# Slow: it pauses for 35 s; roll_test.cc has the rule.
 
 import signal
 import time

@@ -4,9 +4,6 @@ nothing, and does not say so, although a rack outside the roll has room.
 A roll that says why it has not staged is right too. `control` adds `--return`, with which it stages.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from recorded_case import IS_CONTROL, main, need
 
 

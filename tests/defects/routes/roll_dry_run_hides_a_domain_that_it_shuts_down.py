@@ -1,9 +1,6 @@
 """`roll --dry-run` does not name an unmovable domain of a later rack if its group has --shut-down.
 The roll then shuts it down. Control: the group has no --shut-down."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

@@ -2,9 +2,6 @@
 there that cannot move. Here its disk's file was replaced while open.
 Control: the domain has cache=unsafe instead, which its definition shows."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
-
 import shutil
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site

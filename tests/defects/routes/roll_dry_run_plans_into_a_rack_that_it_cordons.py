@@ -2,9 +2,6 @@
 plans r01's guests into it, and exits with 0. The roll then stops at once: they fit nowhere else.
 Control: r02 has a guest too."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

@@ -2,8 +2,7 @@
 counted, not even after `--ran`. The next rack then starts with far too little of the window left.
 Control: the same command exits with 0, and its check fails instead."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
+# Slow: its command takes 20 s; roll_test.cc has the rule.
 
 import time
 

@@ -3,9 +3,6 @@
 A proxy on loopback delays what that client sends and gets by DELAY. The control has no roll.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 import queue
 import socket
 

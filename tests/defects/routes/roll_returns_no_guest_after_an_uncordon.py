@@ -2,9 +2,6 @@
 roll returns only those of the drains since the new cordon: nobody. It ends as done, with status 0.
 Control: the rack stays cordoned."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

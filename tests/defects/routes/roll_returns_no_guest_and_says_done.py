@@ -2,8 +2,7 @@
 only the last 20 drains are kept. Once the first is dropped, the return brings nobody back, and the
 roll ends as done, with status 0. Control: the command fails only once."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
+# Slow: routes_test.cc has the same case in seconds.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, within
 

@@ -2,9 +2,6 @@
 coordinator at last answers. So the roll drains a rack, and runs its command, after that time.
 Control: the coordinator answers at once, and the roll's stored end is the time that was typed."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 import time
 
 from fleet_lab import CONTROL_HOSTS, PAUSE, WITH_TRIGGER, judge, site, wait_for

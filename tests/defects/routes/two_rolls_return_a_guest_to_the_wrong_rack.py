@@ -2,9 +2,6 @@
 moves it on. The first brings it home, and the second then takes it away to r02 again. Both exit with 0.
 Control: the second roll starts when the first has ended."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 
 

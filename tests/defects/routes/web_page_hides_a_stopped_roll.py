@@ -3,9 +3,6 @@
 The control has no second roll.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 
 from faults_lab import Bug, CONTROL, attempt, run, spawn, within
 from domains import Fleet

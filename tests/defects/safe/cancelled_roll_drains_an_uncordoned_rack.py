@@ -2,8 +2,7 @@
 cancels the roll, and uncordons the rack. The abandoned request then cordons and empties it.
 Control: the roll is not repeated."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
+# Slow: only a sleep puts Ctrl-C inside the plan.
 
 import os
 import signal

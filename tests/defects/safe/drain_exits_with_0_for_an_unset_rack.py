@@ -1,9 +1,6 @@
 """`gangway drain "$rack-h01" && poweroff`, with $rack unset. The word -h01 is read as -h, so the command
 prints its help and exits with 0, which means "safe". Control: the variable is the whole word."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
 from fleet_lab import WITH_TRIGGER, judge, site
 
 

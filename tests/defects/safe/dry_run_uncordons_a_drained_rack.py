@@ -1,9 +1,6 @@
 """Flags may have values, as in `--return=$BACK`. With --return=false, `uncordon --dry-run` is accepted,
 and really uncordons. Control: --return=true."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
-
 from fleet_lab import WITH_TRIGGER, judge, site
 
 

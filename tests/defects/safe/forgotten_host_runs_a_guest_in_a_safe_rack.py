@@ -2,9 +2,6 @@
 list, and accepts a host that is neither drained nor confirmed off, and whose address answers. Its rack
 is then called safe, and a roll runs its command there. Control: the domain started before the daemon died."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 
 HOST = "r01-h02"

@@ -4,8 +4,7 @@ to switch off. Once it is off, that drain sends those pages across the core agai
 control: there is no staging, and the host gets its pages from the drain itself.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
+# Slow: the drain waits for a minute.
 
 
 from pages_lab import (

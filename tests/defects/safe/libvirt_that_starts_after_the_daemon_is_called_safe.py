@@ -2,8 +2,7 @@
 installed or first started later in that boot, the host is never asked, and is called safe while it runs
 a domain. Control: libvirtd starts first."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
+# Slow: the drain waits for a minute; local_system_test.cc has the rule.
 
 import shutil
 

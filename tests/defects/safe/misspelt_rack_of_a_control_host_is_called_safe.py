@@ -3,9 +3,6 @@
 The doctor does not mention it, and r01 is called safe. The control spells it "r01".
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
 import contextlib
 import tomllib
 

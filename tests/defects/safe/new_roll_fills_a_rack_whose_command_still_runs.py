@@ -3,8 +3,7 @@
 uncordons r01, and moves r02's guest there. Alice's command, which still runs, then cuts r01's power.
 Control: Alice's command has ended before Bob repeats his."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E3
+# Slow: roll_test.cc has the same case in a second.
 
 from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 

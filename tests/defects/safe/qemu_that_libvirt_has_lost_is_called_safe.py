@@ -2,8 +2,7 @@
 libvirt lists no active domain, but its QEMU runs on. The daemon has been tracking that very process, and
 goes by libvirt's list alone. Control: libvirtd is restarted in the same version."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
+# Slow: the drain waits for a minute; local_system_test.cc has the rule.
 
 import os
 from pathlib import Path

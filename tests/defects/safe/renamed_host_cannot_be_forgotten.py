@@ -4,9 +4,6 @@
 With `control`, the coordinator does not restart.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
 import harness
 
 from restore_lab import Bug, IS_CONTROL, Site, run, within

@@ -5,9 +5,6 @@ that it is safe to switch off. No fault is needed. In the control that drain com
 roll's uncordon.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
 
 from faults_lab import Bug, CONTROL, PAUSE, attempt, run, runs_on, say, spawn, within
 from domains import Fleet

@@ -1,8 +1,6 @@
 """A roll's command leaves the reboot to a background process, and ends. Without --reboots the roll
 uncordons the rack at once. Control: the command does the same in the foreground."""
 
-# Breaks: E3
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 
 

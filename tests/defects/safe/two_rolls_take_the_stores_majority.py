@@ -3,10 +3,10 @@ and its control host last. The host's boot starts a shut-off domain that has aut
 control-1 counts as a member that stays, so r02 is called safe, and a second roll runs its command.
 Control: that domain has no autostart."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E2
+# Slow: store_quorum_test.cc has the same case in seconds.
 
-from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within, xml
+from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within
+from domains import xml
 
 
 def case():

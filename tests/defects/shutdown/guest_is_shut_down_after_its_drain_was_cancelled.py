@@ -5,8 +5,7 @@ the group loses --shut-down, and the rack is uncordoned. In the control the daem
 long, but the drain is cancelled before it sends the request. LATE=SECONDS keeps the daemon stopped for longer.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
+# Slow: it waits for a stopped daemon.
 
 import libvirt_qemu
 import os

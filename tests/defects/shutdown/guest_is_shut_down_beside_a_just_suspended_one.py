@@ -2,9 +2,6 @@
 after 3 s, so the drain takes it for running, and shuts the other down, in vain: the rack is not safe.
 With `control`, the drain begins 8 s after the suspend."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
 # Promise:
 
 import sys

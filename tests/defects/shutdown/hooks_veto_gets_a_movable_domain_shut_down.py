@@ -2,9 +2,6 @@
 group has --shut-down, the drain answers that veto by pressing its power button, about a second later.
 Control: the hook agrees."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

@@ -2,8 +2,7 @@
 its list is old. The drain shuts `builder` down all the same, and can then not call the rack safe.
 Control: that host has listed its domain before its daemon died."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
+# Slow: it watches a guest for 30 s.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 

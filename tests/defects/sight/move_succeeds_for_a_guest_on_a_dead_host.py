@@ -1,9 +1,6 @@
 """`vm move` is to exit with 0 only if each named guest runs in the named place. For a guest whose last
 list puts it there, it asks nobody, although it knows that the host is silent. Control: the host has power."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 
 

@@ -38,6 +38,9 @@ TEST_F(LocalSystemTest, CountsTheQemusThatRunGuestsOfThisHost) {
   EXPECT_EQ(described().qemu(), "process 10");
   add("11", "/usr/libexec/qemu-kvm");
   EXPECT_EQ(described().qemus(), 2);
+  create_directories(root_ / "run/libvirt");
+  create_directory_symlink(root_, root_ / "proc/9/root");
+  EXPECT_EQ(described().qemus(), 3);
 }
 
 TEST_F(LocalSystemTest, SeesARebootThatHasBeenOrdered) {

@@ -5,6 +5,7 @@
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
 #include "control/roll/roller.h"
+#include "control/roll/staging_ahead.h"
 
 namespace gangway::control {
 namespace {
@@ -234,6 +235,7 @@ api::RollList RollApi::list() const {
 }
 
 Roll RollApi::with_open_drains(Roll roll) const {
+  explain_lack_of_staging(roll);
   for (const Roll::Rack& rack : roll.racks()) {
     if (records_.open_drains().contains(rack.drain()))
       *roll.add_open_drains() = coordinator_.reconciler()->progress(rack.drain());

@@ -48,7 +48,9 @@ std::string what_next(const Roll& roll) {
   for (const api::Drain& drain : roll.open_drains())
     text += fmt::format("Drain {} goes on.\n", drain.id());
   for (const Roll::Rack& rack : roll.racks()) {
-    if (roll.state() != Roll::CANCELLED || rack.step() != Roll::Rack::RUNNING || !rack.failure().empty()) continue;
+    if (roll.state() != Roll::CANCELLED || rack.step() != Roll::Rack::RUNNING ||
+        !rack.failure().empty())
+      continue;
     text += fmt::format(
         "Its command for {} may still run. That rack stays cordoned until the roll's client "
         "reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n",

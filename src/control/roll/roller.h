@@ -17,7 +17,7 @@ class Roller {
 
   Task<> take_over(api::RollRequest request);
   Task<> advance(api::AdvanceRoll request);
-  Task<> cancel(bool has_ended);  // as in api::CancelRoll
+  Task<> cancel(bool has_ended = false);  // as in api::CancelRoll
   const api::Roll& roll() const { return roll_; }
 
  private:

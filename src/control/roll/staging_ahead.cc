@@ -33,7 +33,8 @@ api::StageRequest request_for(const Roll& roll, const std::string& rack) {
 }
 
 bool has_destinations(const Roll& roll) {
-  return roll.request().return_guests() || std::ranges::count(roll.racks(), Roll::Rack::DONE, &Roll::Rack::step) > 0;
+  return roll.request().return_guests() ||
+         std::ranges::count(roll.racks(), Roll::Rack::DONE, &Roll::Rack::step) > 0;
 }
 
 }  // namespace
@@ -45,7 +46,8 @@ void explain_lack_of_staging(Roll& roll) {
   uint32_t next = 0;
   for (Roll::Rack& rack : *roll.mutable_racks()) {
     if (rack.step() == Roll::Rack::WAITING && next++ < roll.request().at_once())
-      rack.set_waiting_for("it is not staged, since its guests are to go to a rack that is not done yet");
+      rack.set_waiting_for(
+          "it is not staged, since its guests are to go to a rack that is not done yet");
   }
 }
 

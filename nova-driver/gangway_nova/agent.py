@@ -1,5 +1,6 @@
 """Calls to this host's gangwayd: one line of JSON each way. Every call is safe to repeat."""
 
+import contextlib
 import json
 import logging
 import socket
@@ -69,12 +70,17 @@ class Claim:
     instance: str
     migration: str
 
-    def bind(self, destination: str) -> bool:
-        """Whether the migration is Gangway's. Raises AgentError if it may be."""
+    def bind(self, destination: str, is_spent: bool = False) -> bool:
+        """Whether the migration is Gangway's. Raises AgentError if it may be.
+
+        `is_spent` says that gangwayd has been silent since the last claim's migration has ended.
+        """
 
         def ask() -> bool:
             is_claimed = self.agent.has_claimed(self.instance)
-            return is_claimed and self._call("bind", destination=destination)["claimed"]
+            with contextlib.suppress(*[AgentError] if is_spent else []):
+                return is_claimed and self._call("bind", destination=destination)["claimed"]
+            return False
 
         return persist(f"bind {self.instance}", ask, _BIND_SECONDS)
 
@@ -93,6 +99,9 @@ class Claim:
     def abort(self) -> None:
         """Only a wish. The outcome says whether it came in time."""
         self._insist("abort")
+
+    def try_to_abort(self) -> None:
+        self._call("abort")
 
     def end(self) -> None:
         self._insist("end")

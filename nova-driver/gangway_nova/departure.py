@@ -5,7 +5,7 @@ import logging
 from collections.abc import Iterator
 
 from nova import context as contexts
-from nova import objects
+from nova import objects, utils
 from nova.compute import task_states
 from nova.compute.manager import ComputeManager
 from nova.network.model import NetworkInfo
@@ -13,7 +13,8 @@ from nova.objects.base import NovaObject
 from oslo_serialization import jsonutils
 
 from .agent import Agent, Claim, persist
-from .records import Records, find_instance, unfinished
+from .history import find_instance, find_migrations, later_than, unfinished
+from .records import Records
 
 _STATUS = {"moved": "completed", "stayed": "failed", "cancelled": "cancelled", "unknown": "error"}
 
@@ -40,13 +41,18 @@ class Departure:
         self._manager = manager
         self._data = data
         self._mappings = mappings
+        self.may_move = (
+            False  # gangwayd may have been told that it is ready, and has no outcome yet
+        )
         self.claim = Claim(agent, data.migration.instance_uuid, data.migration.uuid)
 
     @classmethod
     def from_note(cls, manager: ComputeManager, agent: Agent, note: str) -> "Departure":
         context = contexts.get_admin_context()
         parts = (NovaObject.obj_from_primitive(part, context) for part in jsonutils.loads(note))
-        return cls(manager, agent, *parts)
+        departure = cls(manager, agent, *parts)
+        departure.may_move = True
+        return departure
 
     @classmethod
     def unprepared(
@@ -73,11 +79,21 @@ class Departure:
 
         return self.claim.outcome(activate_ports)
 
+    def outcome_after_restart(self, context: contexts.RequestContext) -> str:
+        """Needs no gangwayd if Nova has the outcome already, and another migration has followed."""
+        if any(each.status == "completed" for each in find_migrations(uuid=self.claim.migration)):
+            if later_than(self._data.migration):
+                return "moved"
+        return self.outcome(context)
+
     def conclude(self, context: contexts.RequestContext, outcome: str) -> None:
         """Returns once all records agree with the outcome."""
         uuid = self.claim.instance
         _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
-        with logging_failure(f"end the migration of {uuid} in Nova's own way"):
+        self.may_move = False
+        locked = utils.synchronized(uuid)
+
+        def end() -> None:
             if outcome == "moved" or (outcome == "unknown" and not self._is_here()):
                 self._complete(context, is_certain=outcome == "moved")
             else:
@@ -85,9 +101,11 @@ class Departure:
 
         def settle() -> None:
             if outcome != "unknown" or self._is_here() or not find_instance(context, uuid):
-                Records(self._manager, self.claim.migration).settle(_STATUS[outcome])
+                Records(self._manager, uuid, self.claim.migration).settle(_STATUS[outcome])
 
-        persist(f"settle the records of {uuid}", settle)
+        with logging_failure(f"end the migration of {uuid} in Nova's own way"):
+            locked(end)()
+        persist(f"settle the records of {uuid}", locked(settle))
 
     def _is_here(self) -> bool:
         return self.claim.instance in self._manager.driver.list_instance_uuids()
@@ -109,6 +127,9 @@ class Departure:
     def _leave_host(self, context: contexts.RequestContext) -> None:
         """The part of Nova's completion that only the source can do."""
         manager, driver = self._manager, self._manager.driver
+        latest = later_than(self._data.migration)[-1:]
+        if self._is_here() or any(each.dest_compute == manager.host for each in latest):
+            return  # it has come back
         instance = objects.Instance.get_by_uuid(context, self.claim.instance)
         volumes = manager._get_instance_block_device_info(context, instance, bdms=self._mappings)
         vifs = self._data.vifs if "vifs" in self._data else []
@@ -123,6 +144,9 @@ class Departure:
         tasks = (task_states.MIGRATING, task_states.DELETING, None)
         if self._is_open(instance) and instance.task_state in tasks:
             migration = self._data.migration
+            # The rollback deletes the destination's bindings, which may be the active ones by now.
+            back = objects.Migration(dest_compute=self._manager.host)
+            self._manager.network_api.migrate_instance_start(context, instance, back)
             # The migration stays open until its records are settled.
             self._manager._rollback_live_migration(
                 context,

@@ -1,5 +1,6 @@
 """Nova's libvirt driver, which leaves to Gangway the live migrations that Gangway has asked for."""
 
+import contextlib
 import functools
 import logging
 import time
@@ -18,16 +19,19 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.utils import get_instance_path
 from oslo_config import cfg
 
-from . import records
-from .agent import VERSION, Agent, AgentError, persist
+from . import history
+from .agent import VERSION, Agent, AgentError, Claim, persist
 from .departure import Departure, logging_failure
+from .gate import Gate
 from .notes import Notes
+from .records import Records
 
 CONF.register_opt(
     cfg.StrOpt("directory", default="/var/lib/gangway-nova", help="gangwayd's nova.directory."),
     group="gangway",
 )
 _POLL_SECONDS = 1
+_GUEST_AGENTS_SOCKET = "/var/lib/libvirt/qemu/org.qemu.guest_agent.0.{}.sock"  # as Nova names it
 
 _log = logging.getLogger(__name__)
 
@@ -38,14 +42,16 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._manager = virtapi._compute
         self._agent = Agent(Path(CONF.gangway.directory))
         self._departures: list[Departure] = []
-        self._migrating: list[str] = []  # claimed instances, from their preparation on
+        self._migrating: set[Claim] = set()  # from their preparation on
+        self._spent: list[str] = []  # instances whose claims gangwayd has yet to end
         self._finishing: set[str] = set()
 
     def _departures_of(self, uuid: str) -> list[Departure]:
         return [each for each in self._departures if each.claim.instance == uuid]
 
     def _is_moving(self, uuid: str) -> bool:
-        return uuid in self._migrating or bool(self._departures_of(uuid))
+        is_prepared = any(claim.instance == uuid for claim in self._migrating)
+        return is_prepared or bool(self._departures_of(uuid))
 
     def _has_started(self) -> bool:
         return bool(self._manager.rt.pci_tracker)  # the last thing that a starting manager makes
@@ -64,7 +70,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         noted = [Departure.from_note(manager, agent, note) for note in self._notes.all()]
         unprepared = [
             Departure.unprepared(manager, agent, migration)
-            for migration in records.unfinished(source_compute=host)
+            for migration in history.unfinished(source_compute=host)
             if agent.has_claimed(migration.instance_uuid)
             and not any(each.claim.instance == migration.instance_uuid for each in noted)
         ]
@@ -75,6 +81,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             None if self._departures_of(instance.uuid) else init_instance(context, instance)
         )
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
+        Gate(manager, self._end_moves, self._refuse_to_leave).install()
         for each in self._departures:
             utils.spawn(self._resume, each, each in noted, init_instance)
         utils.spawn(self._poll, self._host.get_hostname())
@@ -83,11 +90,15 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         while not self._has_started():
             time.sleep(_POLL_SECONDS)
         context = contexts.get_admin_context()
-        self._end(context, departure, departure.outcome(context) if is_noted else "unknown")
-        uuid = departure.claim.instance
+        uuid, outcome = departure.claim.instance, "unknown"
+        if is_noted:
+            outcome = persist(
+                f"learn the outcome of {uuid}", lambda: departure.outcome_after_restart(context)
+            )
+        self._end(context, departure, outcome)
 
         def initialize() -> None:
-            instance = records.find_instance(context, uuid)
+            instance = history.find_instance(context, uuid)
             # Any other task has begun since the restart, and is under way.
             if instance and instance.task_state in (None, task_states.DELETING):
                 init(context, instance)
@@ -110,16 +121,23 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """Surrounds the manager's whole migration, whose preparation a driver does not see."""
         if not self._agent.has_claimed(instance.uuid):
             return novas_own(context, dest, instance, block_migration, migration, data)
-        self._migrating.append(instance.uuid)
+        claim = Claim(self._agent, instance.uuid, migration.uuid)
+        self._migrating.add(claim)
         try:
             novas_own(context, dest, instance, block_migration, migration, data)
         except Exception:
+            if claim not in self._migrating:  # it was Nova's own after all
+                raise
             # A destination that dies while it prepares leaves an attachment, which fails each retry.
-            with logging_failure(f"settle the records of {instance.uuid}"):
-                records.Records(self._manager, migration.uuid).settle("error")
+            persist(f"settle the records of {instance.uuid}", lambda: self._settle(claim, "error"))
+            self._spend(claim)
             raise
         finally:
-            self._migrating.remove(instance.uuid)
+            self._migrating.discard(claim)
+
+    def _settle(self, claim: Claim, status: str) -> None:
+        records = Records(self._manager, claim.instance, claim.migration)
+        utils.synchronized(claim.instance)(records.settle)(status)
 
     def live_migration(
         self,
@@ -135,7 +153,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         departure = Departure(self._manager, self._agent, migrate_data, mappings)
         self._departures.append(departure)
         try:
-            if is_claimed := departure.claim.bind(dest):
+            if is_claimed := departure.claim.bind(dest, instance.uuid in self._spent):
                 instance.refresh()
                 if instance.task_state != task_states.MIGRATING:
                     raise exception.MigrationError(
@@ -151,9 +169,11 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             return self._end(context, departure, "stayed")
         if not is_claimed:
             self._departures.remove(departure)
+            self._migrating.discard(departure.claim)
             return super().live_migration(
                 context, instance, dest, post_method, recover_method, block_migration, migrate_data
             )
+        departure.may_move = True
         departure.claim.ready(source_xml, destination_xml)
         outcome = departure.outcome(context)
         self._end(context, departure, outcome)
@@ -184,8 +204,18 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
     def _end(self, context: contexts.RequestContext, departure: Departure, outcome: str) -> None:
         departure.conclude(context, outcome)
         self._departures.remove(departure)
-        departure.claim.end()
-        self._notes.drop(departure.claim.migration)
+        self._spend(departure.claim)
+
+    def _spend(self, claim: Claim) -> None:
+        """Tells gangwayd in the background, since Nova's later orders do not need it."""
+
+        def end() -> None:
+            claim.end()
+            self._spent.remove(claim.instance)
+            self._notes.drop(claim.migration)
+
+        self._spent.append(claim.instance)
+        utils.spawn(end)
 
     def live_migration_abort(self, instance: objects.Instance) -> None:
         if not (departures := self._departures_of(instance.uuid)):
@@ -210,53 +240,30 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     # ---- Orders that cross a move
 
-    def _end_moves(self, context: contexts.RequestContext, instance: objects.Instance) -> Any:
-        """Returns the instance as it is afterwards, or None if it is deleted."""
-        for departure in self._departures_of(instance.uuid):
-            departure.claim.abort()
-            departure.claim.outcome(on_arrival=lambda: None)
-        # A manager destroys evacuated instances as it starts, and no departure ends before that.
-        while self._is_moving(instance.uuid) and self._has_started():
+    def _end_moves(self, uuid: str) -> bool:
+        """Returns once Nova's records agree with their outcomes, and says whether there were any."""
+        was_moving = self._is_moving(uuid)
+        while self._is_moving(uuid):
+            for departure in self._departures_of(uuid):
+                with contextlib.suppress(AgentError):  # the migration may end without gangwayd
+                    departure.claim.try_to_abort()
             time.sleep(_POLL_SECONDS)
-        return records.find_instance(context, instance.uuid)
-
-    def reboot(
-        self,
-        context: contexts.RequestContext,
-        instance: objects.Instance,
-        network_info: Any,
-        reboot_type: str,
-        *rest: Any,
-        **named: Any,
-    ) -> None:
-        was_moving = self._is_moving(instance.uuid)
-        now = self._end_moves(context, instance)
-        if not now or (now.host == CONF.host and not was_moving):
-            return super().reboot(context, instance, network_info, reboot_type, *rest, **named)
-
-        def order_again() -> None:
-            """Its host, or the connections of its volumes, have changed."""
-            is_hard = reboot_type == "HARD"
-            now.task_state = task_states.REBOOTING_HARD if is_hard else task_states.REBOOTING
-            now.save(expected_task_state=[None])
-            self._manager.compute_rpcapi.reboot_instance(context, now, None, reboot_type)
-
-        # The manager has this lock until it has ended the task here.
-        utils.spawn(utils.synchronized(instance.uuid)(order_again))
+        return was_moving
 
     def destroy(
         self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
     ) -> None:
+        """A manager that starts, and its periodic tasks, come here without passing the gate."""
         is_deletion = instance.task_state == task_states.DELETING and instance.host == CONF.host
-        now = self._end_moves(context, instance)
-        if is_deletion and now and now.host != CONF.host:
-            self._manager.compute_rpcapi.terminate_instance(context, now, now.get_bdms())
-            raise exception.InstanceNotFound(instance_id=instance.uuid)
+        for departure in self._departures_of(instance.uuid):
+            if departure.may_move:
+                departure.claim.abort()
+                departure.claim.outcome(on_arrival=lambda: None)
         super().destroy(context, instance, *rest, **named)
-        for last in records.find_migrations(instance_uuid=instance.uuid)[-1:]:
+        for last in history.find_migrations(instance_uuid=instance.uuid)[-1:]:
             if is_deletion and last.is_live_migration and last.status != "completed":
                 with logging_failure(f"free what migration {last.uuid} holds"):
-                    records.Records(self._manager, last.uuid).erase("cancelled")
+                    Records(self._manager, instance.uuid, last.uuid).erase("cancelled")
 
     # ---- At the destination
 
@@ -269,14 +276,14 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         disk_info: str | None,
         migrate_data: Any,
     ) -> Any:
-        if not (migrations := records.unfinished(instance_uuid=instance.uuid)):
+        if not (migrations := history.unfinished(instance_uuid=instance.uuid)):
             raise exception.MigrationError(reason="its source has given the migration up")
         # A rollback leaves ports plugged, and Open vSwitch may ignore the next tap of such a name.
         self._unplug_vifs(instance, network_info, ignore_errors=True)
         prepared = super().pre_live_migration(
             context, instance, block_device_info, network_info, disk_info, migrate_data
         )
-        paths = [get_instance_path(instance)]
+        paths = [get_instance_path(instance), _GUEST_AGENTS_SOCKET.format(instance.name)]
         for volume in prepared.bdms:
             disk = self._get_volume_config(instance, volume.connection_info, volume.as_disk_info())
             paths.append(disk.source_path)
@@ -312,15 +319,15 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         """Ends a migration whose source cannot. gangwayd asks again if this fails."""
         context = contexts.get_admin_context()
         with logging_failure(f"undo the preparation for {uuid}"):
-            instance = records.find_instance(context, uuid)
-            is_open = instance and records.unfinished(uuid=migration)
+            instance = history.find_instance(context, uuid)
+            is_open = instance and instance.host != CONF.host and history.unfinished(uuid=migration)
             if outcome == "stayed" and is_open and instance.task_state == task_states.MIGRATING:
                 volumes = self._manager._get_instance_block_device_info(context, instance)
                 self.post_live_migration(context, instance, volumes)  # only disconnects them
                 self.unplug_vifs(instance, instance.get_network_info())
         with logging_failure(f"finish the migration of {uuid}"):
             status = "completed" if outcome == "moved" else "error"
-            records.Records(self._manager, migration).settle(status)
+            self._settle(Claim(self._agent, uuid, migration), status)
         self._finishing.remove(migration)
 
     # ---- Against a second copy
@@ -338,12 +345,37 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._refuse_second_copy(instance)
         super()._hard_reboot(context, instance, *rest, **named)
 
+    def rescue(
+        self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
+    ) -> None:
+        self._refuse_second_copy(instance)
+        super().rescue(context, instance, *rest, **named)
+
+    def migrate_disk_and_power_off(
+        self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
+    ) -> Any:
+        try:
+            self._refuse_to_leave(instance)
+        except exception.ComputeResourcesUnavailable as error:
+            raise exception.InstanceFaultRollback(
+                error
+            ) from error  # which spares it the state ERROR
+        return super().migrate_disk_and_power_off(context, instance, *rest, **named)
+
+    def _refuse_to_leave(self, instance: objects.Instance) -> None:
+        """A cold migration has chosen its source, and so cannot wait and follow the guest."""
+        if self._is_moving(instance.uuid):
+            raise exception.ComputeResourcesUnavailable(
+                "A second copy of the instance might run: Gangway's migration of it has not ended"
+            )
+        self._refuse_second_copy(instance)
+
     def _refuse_second_copy(self, instance: objects.Instance) -> None:
         try:
             reply = self._agent.call("may_start", instance=instance.uuid, host=instance.host)
         except AgentError as error:  # a dead Gangway must not stop the cloud
-            reply = {"allowed": not records.may_have_left(instance), "reason": str(error)}
-        current = records.find_instance(contexts.get_admin_context(), instance.uuid)
+            reply = {"allowed": not history.may_have_left(instance), "reason": str(error)}
+        current = history.find_instance(contexts.get_admin_context(), instance.uuid)
         if current and current.host != instance.host:
             reply = {"allowed": False, "reason": f"it has moved to {current.host}"}
         if not reply["allowed"]:

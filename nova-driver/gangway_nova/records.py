@@ -2,77 +2,64 @@
 
 Nova's own completion and rollback need both hosts, cannot be repeated, and only log most failures.
 These steps work from any state that those leave, on any host, any number of times.
+
+No lock keeps other hosts away. So each step reads, then checks that no later order has begun, and
+then changes only what it has read. However late it acts, it touches nothing of such an order's.
 """
 
+import contextlib
 from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
 from nova.compute import task_states
 from nova.compute.manager import ComputeManager
+from nova.network import neutron
 from nova.scheduler.utils import resources_from_flavor
 from nova.virt import block_device
 from nova.volume import cinder
+from oslo_utils import timeutils
 
-UNFINISHED = ["queued", "preparing", "running"]
-_FAILED = ("error", "failed", "cancelled")
-_EVACUATING = ("accepted", "pre-migrating")
+from . import history
+
 # These tasks change the same records.
 _RIVAL_TASKS = ("rebuild", "shelving")
+_CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
 
 
-def find_instance(context: contexts.RequestContext, uuid: str) -> Any:
-    """None if it has been deleted."""
-    try:
-        details = ["flavor", "info_cache", "metadata", "system_metadata", "migration_context"]
-        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=details)
-    except exception.InstanceNotFound:
-        return None
-
-
-def find_migrations(**filters: object) -> list[objects.Migration]:
-    """The oldest comes first. Those of deleted instances are included."""
-    context = contexts.get_admin_context(read_deleted="yes")
-    return sorted(objects.MigrationList.get_by_filters(context, filters), key=lambda each: each.id)
-
-
-def unfinished(**filters: object) -> list[objects.Migration]:
-    return find_migrations(migration_type="live-migration", status=UNFINISHED, **filters)
-
-
-def may_have_left(instance: objects.Instance) -> bool:
-    """Whether, by Nova's records alone, a live migration may have taken it from instance.host."""
-    history = find_migrations(instance_uuid=instance.uuid)
-    latest = [each for each in history if each.status not in _FAILED + _EVACUATING][-1:]
-    return any(each.is_live_migration and each.source_compute == instance.host for each in latest)
+class _Overtaken(Exception):
+    """A later order looks after the instance's records itself."""
 
 
 class Records:
     """Those of one migration. Each method raises if it has not finished, and may be called again."""
 
-    def __init__(self, manager: ComputeManager, migration: str) -> None:
+    def __init__(self, manager: ComputeManager, instance: str, migration: str) -> None:
         self._manager = manager
         self._placement = manager.reportclient
         self._context = contexts.get_admin_context()
-        (self._migration,) = find_migrations(uuid=migration)
-        self._uuid = self._migration.instance_uuid
-        self._ends = {self._migration.source_compute, self._migration.dest_compute}
+        self._uuid = instance
+        self._migrations_uuid = migration
+        # None once Nova has archived the rows of a deleted instance.
+        self._migration: Any = next(iter(history.find_migrations(uuid=migration)), None)
 
     def settle(self, status: str) -> None:
         """`status` is "completed" if the guest has moved."""
-        instance = find_instance(self._context, self._uuid)
+        instance, migration = history.find_instance(self._context, self._uuid), self._migration
         if not instance:
             return self.erase(status)
-        if (instance.task_state or "").startswith(_RIVAL_TASKS):
-            raise exception.MigrationError(reason=f"the instance is {instance.task_state}")
-        history = find_migrations(instance_uuid=self._uuid)
-        later = [m for m in history if m.id > self._migration.id and m.status not in _FAILED]
-        # A later migration looks after the instance's records itself. An evacuation does not.
-        if instance.host and all(each.migration_type == "evacuation" for each in later):
-            was_evacuated = any(each.status not in _EVACUATING for each in later)
-            has_moved = status == "completed" and instance.host in self._ends and not was_evacuated
-            home = self._migration.dest_compute if has_moved else instance.host
-            node = self._migration.dest_node if has_moved else instance.node
+        is_young = not timeutils.is_older_than(migration.created_at, _CONDUCTORS_SECONDS)
+        if migration.status == "accepted" and not migration.dest_compute and is_young:
+            raise exception.MigrationError(reason="Nova's conductor may still bind its ports")
+        with contextlib.suppress(_Overtaken):
+            self._check_is_latest(instance)
+            later = history.later_than(migration)
+            was_evacuated = any(each.status not in history.EVACUATING for each in later)
+            has_moved = (
+                status == "completed" and instance.host in self._ends() and not was_evacuated
+            )
+            home = migration.dest_compute if has_moved else instance.host
+            node = migration.dest_node if has_moved else instance.node
             self._bind_ports(instance, home)
             self._attach_volumes(instance, home)
             self._allocate(instance, home, node)
@@ -87,12 +74,44 @@ class Records:
         # Last, since a rollback may just have given the migration's allocation to the instance.
         self._placement.delete_allocation_for_instance(self._context, self._uuid, force=True)
 
+    def _ends(self) -> set[str]:
+        """A migration that names no destination yet is ended by that destination."""
+        return {self._migration.source_compute, self._migration.dest_compute or self._manager.host}
+
+    def _check_is_latest(self, instance: objects.Instance) -> None:
+        now = history.find_instance(self._context, self._uuid)
+        # An evacuation leaves an earlier migration's records as they are.
+        later = history.later_than(self._migration)
+        if (now and not now.host) or any(each.migration_type != "evacuation" for each in later):
+            raise _Overtaken
+        if not now or (now.host, now.launched_at) != (instance.host, instance.launched_at):
+            raise exception.MigrationError(reason="the instance has changed meanwhile")
+        # At the source such an order waits for these steps.
+        is_at_source = now.host == self._migration.source_compute
+        waits = is_at_source and not any(each.status in history.EVACUATING for each in later)
+        if (now.task_state or "").startswith(_RIVAL_TASKS) and not waits:
+            raise exception.MigrationError(reason=f"the instance is {now.task_state}")
+
     def _bind_ports(self, instance: objects.Instance, home: str) -> None:
+        client = neutron.get_client(self._context, admin=True)
+        ports = client.list_ports(device_id=self._uuid)["ports"]
+        bindings = [
+            (p["id"], b)
+            for p in ports
+            for b in client.get(client.port_bindings_path % p["id"])["bindings"]
+        ]
+        self._check_is_latest(instance)
+        # First, since Neutron activates no binding of a port that has lost its active one.
+        for port, binding in bindings:
+            if binding["host"] == home and binding["status"] != "ACTIVE":
+                client.activate_port_binding(port, home)
+        for port, binding in bindings:
+            if binding["host"] in self._ends() - {home}:
+                client.delete_port_binding(port, binding["host"])
         network, at_home = self._manager.network_api, instance.obj_clone()
         at_home.host = home
-        network.migrate_instance_start(self._context, at_home, objects.Migration(dest_compute=home))
-        for host in self._ends - {home}:
-            network.setup_networks_on_host(self._context, at_home, host, teardown=True)
+        if any(b["host"] == home and "migrating_to" in (b["profile"] or {}) for _, b in bindings):
+            network.setup_networks_on_host(self._context, at_home, home, teardown=True)
         if instance.host != home:
             network.get_instance_nw_info(self._context, at_home)  # renews Nova's copy
 
@@ -108,6 +127,9 @@ class Records:
         for mapping in mappings:
             ours = {each.id for each in attachments if each.volume_id == mapping.volume_id}
             details = cinder.cinderclient(context).volumes.get(mapping.volume_id).attachments
+            self._check_is_latest(instance)
+            if all(each.attachment_id != mapping.attachment_id for each in instance.get_bdms()):
+                raise exception.MigrationError(reason="its volumes have changed meanwhile")
             at_home = ours & {a["attachment_id"] for a in details if a["host_name"] == home}
             if at_home and mapping.attachment_id not in at_home:
                 mapping.attachment_id = min(at_home)
@@ -149,14 +171,18 @@ class Records:
             "allocations"
         ]:  # in one step, since the source may have no room for its share twice
             both[migration.uuid] = held | {"allocations": {}}
+        self._check_is_latest(instance)
         reply = placement.post("/allocations", both, version="1.28")
         if not reply:
             raise exception.AllocationUpdateFailed(consumer_uuid=self._uuid, error=reply.text)
 
     def _place(self, instance: objects.Instance, home: str, node: str) -> None:
         task = instance.task_state
-        if instance.host == home and task != task_states.MIGRATING:
+        # Nova's own completion has ended this migration's task, so any other is a new order's.
+        has_task = task == task_states.MIGRATING and self._migration.status != "completed"
+        if instance.host == home and not has_task:
             return
+        self._check_is_latest(instance)
         if instance.host != home:
             claim = instance.migration_context  # may be that of an evacuation which has failed
             if claim and claim.migration_id == self._migration.id:
@@ -174,8 +200,10 @@ class Records:
 
     def _close(self, status: str) -> None:
         self._placement.delete_allocation_for_instance(
-            self._context, self._migration.uuid, consumer_type="migration", force=True
+            self._context, self._migrations_uuid, consumer_type="migration", force=True
         )
-        if self._migration.status in UNFINISHED or status == "completed":
+        if not self._migration:
+            return
+        if self._migration.status in ["accepted", *history.UNFINISHED] or status == "completed":
             self._migration.status = status
             self._migration.save()

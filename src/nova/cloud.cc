@@ -27,6 +27,13 @@ Server read_server(const Json& server) {
           text_at(server, "OS-EXT-STS:task_state")};
 }
 
+int64_t read_max_on_host(const Json& rules) {
+  const Json most = rules.value("max_server_per_host", Json(1));  // or its digits
+  const double number =
+      most.is_string() ? std::atof(most.get<std::string>().c_str()) : most.get<double>();
+  return static_cast<int64_t>(std::clamp<double>(number, 1, INT32_MAX));
+}
+
 }  // namespace
 
 Task<std::optional<Server>> Cloud::server(std::string uuid) try {
@@ -58,11 +65,8 @@ Task<std::vector<ServerGroup>> Cloud::server_groups() {
         kNova, "GET", fmt::format("/os-server-groups?all_projects=1&offset={}", groups.size()));
     if (page.at("server_groups").empty()) co_return groups;
     for (const Json& group : page["server_groups"]) {
-      const Json most = group.at("rules").value("max_server_per_host", Json(1));  // or its digits
-      groups.push_back(
-          {text_at(group, "name"), text_at(group, "policy"),
-           most.is_string() ? std::stoll(most.get<std::string>()) : most.get<int64_t>(),
-           group.at("members")});
+      groups.push_back({text_at(group, "name"), text_at(group, "policy"),
+                        read_max_on_host(group.at("rules")), group.at("members")});
     }
   }
 }

@@ -29,8 +29,21 @@ std::string message_in(const Json& reply) {
   return "";
 }
 
+// A tenant can give a server group a number of any length, and the parser refuses a whole reply for
+// one that overflows a double.
+std::string with_short_numbers(std::string json) {
+  constexpr size_t kMaxDigits = 100;
+  size_t kept = 0, digits = 0;
+  for (const char each : json) {
+    digits = each >= '0' && each <= '9' ? digits + 1 : 0;
+    if (digits <= kMaxDigits) json[kept++] = each;
+  }
+  json.resize(kept);
+  return json;
+}
+
 Json read_reply(std::string_view service, const HttpClient::Response& response) {
-  Json reply = response.body.empty() ? Json() : parse_shallow(response.body);
+  Json reply = response.body.empty() ? Json() : parse_shallow(with_short_numbers(response.body));
   const int status = response.status;
   if (status / 100 == 2) {
     if (reply.is_discarded()) throw Error(Error::kUnknown, "{}'s answer is not JSON", service);

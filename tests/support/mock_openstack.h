@@ -57,6 +57,8 @@ class MockOpenStack {
   int migrate_status = 202;  // it migrates whatever this is
   std::function<Task<>(std::string uuid)> on_migrate;
 
+  std::function<std::string(std::string)> rewrite;  // each reply's text
+
  private:
   using Request = boost::beast::http::request<boost::beast::http::string_body>;
   using Reply = std::pair<int, Json>;
@@ -76,6 +78,7 @@ class MockOpenStack {
     const auto [status, body] = answer(request);
     http::response<http::string_body> response(http::int_to_status(status), 11,
                                                body.is_null() ? "" : body.dump());
+    if (rewrite) response.body() = rewrite(response.body());
     if (status == 201) response.set("X-Subject-Token", token);
     response.prepare_payload();
     co_await http::async_write(stream, response, asio::use_awaitable);

@@ -101,7 +101,13 @@ Task<> NovaHost::tidy_up() {
   });
   if (now() > heard_ + kDriverIsSilent) to_finish_.clear();
   co_await claims_.end_lapsed(now());
-  if (now() > heard_ + kDriverIsGone) co_await set_driver({});
+  if (now() > heard_ + kDriverIsGone) set_driver_gone(true);
+}
+
+void NovaHost::set_driver_gone(bool is_gone) {
+  if (std::exchange(is_driver_gone_, is_gone) == is_gone) return;
+  parts_.inventory.note_changed("");
+  if (is_gone) spdlog::warn("Nova's driver has gone, so its instances cannot be moved");
 }
 
 // The next daemon must not refuse the instances in the second before it hears the driver.
@@ -111,8 +117,7 @@ Task<> NovaHost::set_driver(proto::Inventory::Nova driver) {
   if (content == driver_.SerializeAsString()) co_return;
   parts_.inventory.nova = driver_ = std::move(driver);
   parts_.inventory.note_changed("");
-  has_driver() ? spdlog::info("Nova knows this host as {}", driver_.host())
-               : spdlog::warn("Nova's driver has gone, so its instances cannot be moved");
+  spdlog::info("Nova knows this host as {}", driver_.host());
   co_await blocking().run([&] { replace_file(settings_.directory / kDriverFile, content); });
 }
 
@@ -205,6 +210,7 @@ Task<Json> NovaHost::poll(Json call) {
   driver.set_node(field(call, "node"));
   max_migrations_ = field<int64_t>(call, "max_concurrent_live_migrations");
   heard_ = now();
+  set_driver_gone(false);
   co_await set_driver(std::move(driver));
   Json finish = Json::array();
   for (const auto& [uuid, request] : std::exchange(to_finish_, {})) {

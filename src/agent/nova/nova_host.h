@@ -17,7 +17,7 @@ class NovaHost {
   void start();
 
   const nova::HostSettings& settings() const { return settings_; }
-  bool has_driver() const { return !driver_.host().empty(); }
+  bool has_driver() const { return !driver_.host().empty() && !is_driver_gone_; }
   NovaClaims& claims() { return claims_; }
   void examine(proto::ExaminedHost& answer) const;
 
@@ -38,12 +38,15 @@ class NovaHost {
   Task<Json> poll(Json call);
   Task<Json> may_start(std::string uuid, Json host_in_nova);
   Task<> set_driver(proto::Inventory::Nova driver);
+  void set_driver_gone(bool is_gone);
   Task<> tidy_up();
 
   const nova::HostSettings settings_;
   DomainParts& parts_;
   NovaClaims claims_;
-  proto::Inventory::Nova driver_;  // empty without one
+  // Empty until a driver has called. It outlasts the driver, since Nova may still send work here.
+  proto::Inventory::Nova driver_;
+  bool is_driver_gone_ = false;
   Semaphore setting_driver_;
   Time heard_ = now();
   int64_t max_migrations_ = 0;                                   // of nova.conf

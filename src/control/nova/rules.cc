@@ -33,6 +33,11 @@ NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
   }
   if (is_undecided) return NovaStep::kCancel;
   if (facts.is_moving) return NovaStep::kWait;
+  // Nova gives a failed preparation its status before the rollback, which can fail too.
+  if (facts.server && facts.server->task == "migrating" && facts.migration &&
+      facts.migration->status == "error" && !facts.is_old) {
+    return facts.is_source_off ? NovaStep::kFinish : NovaStep::kWait;
+  }
   if (claim == NovaClaim::NONE) return NovaStep::kClose;
   return facts.is_bound ? NovaStep::kWait : NovaStep::kRelease;
 }

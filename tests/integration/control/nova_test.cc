@@ -3,6 +3,7 @@
 #include "agent/nova/claims.h"
 #include "control/controllers/record_gc.h"
 #include "control/nova/hooks.h"
+#include "control/nova/rules.h"
 #include "control/reconciler.h"
 #include "fixture.h"
 #include "ledger/rules/domains.h"
@@ -222,6 +223,14 @@ TEST_F(NovaTest, TriesAnotherHostThanTheOneThatNovaRefuses) {
     EXPECT_EQ(instance().migrations.size(), 2);
     EXPECT_EQ(verdicts().size(), 1);
   });
+}
+
+TEST(NovaRules, AFailedPreparationEndsOnlyWithItsRollback) {
+  NovaFacts facts{.claim = NovaClaim::STAYED, .server = {{"source", "MIGRATING", "migrating"}}};
+  facts.migration.emplace().status = "error";
+  EXPECT_EQ(next_step({}, facts), NovaStep::kWait);
+  facts.server->task.clear();
+  EXPECT_EQ(next_step({}, facts), NovaStep::kRelease);
 }
 
 TEST_F(NovaTest, DoesNotAskAgainAfterAnAbortThroughNova) {

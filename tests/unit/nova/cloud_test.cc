@@ -40,6 +40,16 @@ TEST_F(NovaClient, LogsInOnceAndAgainWhenItsTokenIsRefused) {
               Fails(Error::kConflict, "Nova answers 409: It is in a task."));
 }
 
+TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
+  mock_.groups.push_back({"many", "anti-affinity", 77});
+  Cloud cloud(mock_.settings(scratch_));
+  const std::string digits(400, '9');
+  for (const std::string& number : {digits, digits.substr(0, 25), '"' + digits + '"'}) {
+    mock_.rewrite = [=](auto text) { return absl::StrReplaceAll(text, {{"\"77\"", number}}); };
+    EXPECT_EQ(result_of(cloud.server_groups()).at(0).max_on_host, INT32_MAX);
+  }
+}
+
 TEST_F(NovaClient, CountsEachCallsBytesOnceForTheCap) {
   Cloud cloud(mock_.settings(scratch_));
   mock_.services["h1"].reason = std::string(100'000, 'x');

@@ -1,0 +1,103 @@
+"""Stands before the compute manager, so that no order acts on a guest where it no longer is.
+
+An order waits here before it takes Nova's lock of its instance, which the end of a move needs.
+"""
+
+import functools
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from nova import context as contexts
+from nova import exception, objects
+from nova.compute.manager import ComputeManager
+
+from . import entries, history
+
+_log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _Order:
+    name: str
+    entry: Callable[..., Any]
+    context: contexts.RequestContext
+    arguments: dict[str, Any]
+
+    def carry_out(self) -> Any:
+        return self.entry(self.context, **self.arguments)
+
+
+@dataclass(frozen=True)
+class Gate:
+    manager: ComputeManager
+    end_moves: Callable[[str], bool]  # returns whether the instance had any
+    refuse_second_copy: Callable[[objects.Instance], None]
+
+    def install(self) -> None:
+        for name in entries.ORDERS + entries.CALLS:
+            self._guard(name, self._follow_guest)
+        for name in entries.UNDOINGS:
+            self._guard(name, self._undo)
+        self._guard("live_migration", self._begin_migration)
+        self._guard("pre_live_migration", self._prepare)
+        # Driver checks for resize_instance, since Nova rolls that back only from within.
+        self._guard("prep_snapshot_based_resize_at_source", self._leave_cell)
+
+    def _guard(self, name: str, guard: Callable[[_Order, objects.Instance], Any]) -> None:
+        entry = getattr(self.manager, name)
+
+        @functools.wraps(entry)
+        def guarded(context: contexts.RequestContext, *own: Any, **sent: Any) -> Any:
+            if own:  # only the manager itself gives arguments by position
+                return entry(context, *own, **sent)
+            return guard(_Order(name, entry, context, sent), sent["instance"])
+
+        setattr(self.manager, name, guarded)
+
+    def _follow_guest(self, order: _Order, instance: objects.Instance) -> Any:
+        if instance.host != self.manager.host or order.arguments.get("recreate"):
+            return order.carry_out()  # an evacuation, which Driver checks
+        was_moving = self.end_moves(instance.uuid)
+        now = history.find_instance(order.context, instance.uuid)
+        if not now or not now.host or (now.host == instance.host and not was_moving):
+            return order.carry_out()
+        # Its host, or the attachments of its volumes, have changed.
+        renewed = {"instance": now, "bdms": now.get_bdms()}
+        renewed |= {"block_device_info": None, "scheduled_node": None}
+        order.arguments.update({key: renewed[key] for key in renewed.keys() & order.arguments})
+        if now.host == self.manager.host:
+            return order.carry_out()
+        _log.info("Passing %s of %s on to %s", order.name, now.uuid, now.host)
+        client = self.manager.compute_rpcapi.router.client(order.context)
+        there = client.prepare(
+            server=now.host, version=self.manager.target.version, version_cap=None
+        )
+        send = there.call if order.name in entries.CALLS else there.cast
+        return send(order.context, order.name, **order.arguments)
+
+    def _is_home(self, instance: objects.Instance) -> bool:
+        now = history.find_instance(contexts.get_admin_context(), instance.uuid)
+        evacuations = history.evacuations(instance_uuid=instance.uuid)
+        return self.manager.host in [now and now.host, *(each.dest_compute for each in evacuations)]
+
+    def _undo(self, order: _Order, instance: objects.Instance) -> Any:
+        return None if self._is_home(instance) else order.carry_out()
+
+    def _prepare(self, order: _Order, instance: objects.Instance) -> Any:
+        if self._is_home(instance):
+            raise exception.MigrationError(reason="the instance has come here in another way")
+        return order.carry_out()
+
+    def _begin_migration(self, order: _Order, instance: objects.Instance) -> None:
+        """A host that was off finds its old orders in the queue, and Nova would reopen them."""
+        found = history.find_migrations(uuid=order.arguments["migration"].uuid)
+        if any(each.status not in history.FAILED for each in found):
+            order.carry_out()
+        else:
+            _log.warning("Ignoring an order to migrate %s, which has ended", instance.uuid)
+
+    def _leave_cell(self, order: _Order, instance: objects.Instance) -> Any:
+        self.refuse_second_copy(instance)
+        return order.carry_out()

@@ -1,0 +1,54 @@
+"""Reads what Nova's database says now of an instance and its migrations."""
+
+from typing import Any
+
+from nova import context as contexts
+from nova import exception, objects
+
+UNFINISHED = ["queued", "preparing", "running"]  # and known to its source
+FAILED = ("error", "failed", "cancelled")
+EVACUATING = ("accepted", "pre-migrating")
+
+
+def find_instance(context: contexts.RequestContext, uuid: str) -> Any:
+    """None if it has been deleted."""
+    try:
+        details = ["flavor", "info_cache", "metadata", "system_metadata", "migration_context"]
+        return objects.Instance.get_by_uuid(context, uuid, expected_attrs=details)
+    except exception.InstanceNotFound:
+        return None
+
+
+def find_migrations(**filters: object) -> list[objects.Migration]:
+    """The oldest comes first. Those of deleted instances are included."""
+    context = contexts.get_admin_context(read_deleted="yes")
+    return sorted(objects.MigrationList.get_by_filters(context, filters), key=lambda each: each.id)
+
+
+def unfinished(**filters: object) -> list[objects.Migration]:
+    return find_migrations(migration_type="live-migration", status=UNFINISHED, **filters)
+
+
+def evacuations(**filters: object) -> list[objects.Migration]:
+    """Those that are under way."""
+    return find_migrations(migration_type="evacuation", status=list(EVACUATING), **filters)
+
+
+def later_than(migration: objects.Migration) -> list[objects.Migration]:
+    """The instance's later migrations of any kind, but for those that have failed."""
+    history = find_migrations(instance_uuid=migration.instance_uuid)
+    return [each for each in history if each.id > migration.id and each.status not in FAILED]
+
+
+def may_have_left(instance: objects.Instance) -> bool:
+    """Whether, by Nova's records alone, a live migration may have taken it from instance.host."""
+    history = find_migrations(instance_uuid=instance.uuid)
+    latest = [each for each in history if each.status not in FAILED + EVACUATING][-1:]
+    return any(
+        each.is_live_migration
+        and each.source_compute == instance.host
+        and not (
+            instance.launched_at and instance.launched_at > each.created_at
+        )  # as by unshelving
+        for each in latest
+    )

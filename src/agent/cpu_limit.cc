@@ -20,7 +20,10 @@ std::optional<CpuLimit> cpu_limit(const proto::RackView& view, size_t cores) {
     const CpuLimit limit = gang.cpu_cores() >= CpuLimit::kMinCores
                                ? CpuLimit{gang.cpu_cores(), kBurst, /*is_strict=*/true}
                                : CpuLimit{std::max(1.0, kDefaultShare * cores), kDefaultBurst};
-    if (!least || limit.cores < least->cores) least = limit;
+    // A lower average must not replace a limit that holds in each second.
+    const double fewest = std::min(limit.cores, least.value_or(limit).cores);
+    if (!least || limit.is_strict) least = limit;
+    least->cores = fewest;
   }
   return least;
 }

@@ -198,17 +198,20 @@ size_t Records::unreadable_moves_of(std::string_view gang) const {
   });
 }
 
+static bool has_move_of(const proto::GuestRecord& guest, std::string_view gang) {
+  return guest.move().gang() == gang || guest.uncommitted().move().gang() == gang;
+}
+
 std::string Records::what_hides_a_move_of(std::string_view gang) const {
   for (const auto& [name, entry] : ledger.guests.unreadable()) {
-    if (entry.replaced && entry.replaced->move().gang() == gang) return ledger.guests.key(name);
+    if (entry.replaced && has_move_of(*entry.replaced, gang)) return ledger.guests.key(name);
   }
   return "";
 }
 
 bool Records::has_opened_a_move(std::string_view gang) const {
   const auto is_its = [&](const std::string& name) {
-    const proto::GuestRecord& guest = *ledger.guests.find(name);
-    return guest.move().gang() == gang || guest.uncommitted().move().gang() == gang;
+    return has_move_of(*ledger.guests.find(name), gang);
   };
   return !moves_of(gang).empty() || std::ranges::any_of(moving_, is_its) ||
          std::ranges::any_of(uncommitted_, is_its) || !what_hides_a_move_of(gang).empty();

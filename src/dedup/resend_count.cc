@@ -107,6 +107,7 @@ Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peer
         connection = co_await member.network().dial(source.name(), source.address());
         rack::Pacer::attach(member, *connection);
         co_await merge_source_log(*connection, request.gang(), known, record, result);
+        result.add_answered_sources(source.name());
       } catch (const Error& error) {
         spdlog::warn("asking {} what it sent: {} (drain={})", source.name(), error.what(),
                      request.gang());

@@ -151,14 +151,13 @@ bool StagedPages::has_lost_some() const {
   return found_damage_ || std::ranges::any_of(logs_, is_erased);
 }
 
-std::shared_ptr<StagedPages::Layout> StagedPages::layout(const HostAndGuest& guest, size_t pages) {
+std::shared_ptr<StagedPages::Layout> StagedPages::layout(const Owner& guest, size_t pages) {
   std::shared_ptr<Layout>& known = layouts_[guest];
   if (!known || known->size() != pages) known = std::make_shared<Layout>(pages);
   return known;
 }
 
-std::shared_ptr<const StagedPages::Layout> StagedPages::find_layout(
-    const HostAndGuest& guest) const {
+std::shared_ptr<const StagedPages::Layout> StagedPages::find_layout(const Owner& guest) const {
   const auto found = layouts_.find(guest);
   return found != layouts_.end() ? found->second : nullptr;
 }

@@ -38,16 +38,20 @@ class StagedPages {
 
   // The fingerprint that each page of a guest was last staged with, or 0. It is only in memory.
   // A guest is known by its host too, since deltas show a source something of the earlier pages.
-  using HostAndGuest = std::pair<std::string, std::string>;
+  // Under another dedup domain its fingerprints would seem damaged.
+  struct Owner {
+    std::string host, guest, dedup_domain;
+    auto operator<=>(const Owner&) const = default;
+  };
   using Layout = std::vector<page::Fingerprint>;
-  std::shared_ptr<Layout> layout(const HostAndGuest& guest, size_t pages);
-  std::shared_ptr<const Layout> find_layout(const HostAndGuest& guest) const;  // or null
+  std::shared_ptr<Layout> layout(const Owner& guest, size_t pages);
+  std::shared_ptr<const Layout> find_layout(const Owner& guest) const;  // or null
 
  private:
   std::pair<vault::Log*, vault::Location> locate(page::Fingerprint fingerprint) const;
 
   std::deque<LogIndex> logs_;
-  std::map<HostAndGuest, std::shared_ptr<Layout>> layouts_;
+  std::map<Owner, std::shared_ptr<Layout>> layouts_;
   std::shared_ptr<vault::Log> open_;
   uint64_t end_ = 0;  // of that
   bool found_damage_ = false;

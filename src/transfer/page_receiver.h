@@ -22,7 +22,8 @@ class PageReceiver {
   // Lets pages come as deltas against what this host has staged of that guest.
   void use_staged_versions_of(const std::string& guest) {
     destination_.staged_layout = destination_.session->store().staged().find_layout(
-        {destination_.source->peer().name, guest});
+        {destination_.source->peer().name, guest,
+         std::string(destination_.sink.isolated_tenant())});
   }
 
   // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.

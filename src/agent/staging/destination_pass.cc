@@ -59,7 +59,8 @@ DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
                                  size_t pages, net::ConnectionPtr source)
     : disk_(disk),
       log_(session->staging_log()),
-      layout_(session->store().staged().layout({guest.source(), guest.guest()}, pages)),
+      layout_(session->store().staged().layout(
+          {guest.source(), guest.guest(), guest.dedup_domain()}, pages)),
       sink_(std::make_unique<HashSink>(*session, guest.dedup_domain(), pages)),
       receiver_(session, *sink_, transfer::Keeping::kStaged, std::move(source),
                 "guest=" + guest.guest()) {}

@@ -34,6 +34,8 @@ void Destinations::add_rack(const std::string& name, const Names& members) {
                             .held = {survey_.held(name).begin(), survey_.held(name).end()}});
   problem_.racks.back().is_preferred = has(drain_.prefer(), name);
   if (!survey_.racks().has(drain_, name)) return;
+  // The request's check has passed over a rack that was cordoned then, or had no control host.
+  if (drain_.cap_bits_per_second() < reserves_.lowest_cap(name)) return;
 
   const auto staying = [&](const std::string& host) {
     return !will_be_cordoned(cluster_.records, drain_, host);

@@ -2,6 +2,7 @@
 
 #include "control/drain/numbering.h"
 #include "control/drain/plan.h"
+#include "control/reserves.h"
 
 namespace gangway::control {
 
@@ -45,6 +46,7 @@ class Destinations {
   const Survey& survey_;
   const PlanRequest& request_;
   const proto::DrainRecord& drain_ = request_.drain;
+  const Reserves reserves_{cluster_.records};
   const bool uses_small_racks_ =
       std::ranges::any_of(request_.waiting, &PlanRequest::Waiting::takes_small_racks);
   placement::Problem& problem_;

@@ -18,12 +18,33 @@ bool may_be_in(const GangHistory& gang, const std::string& rack, const std::stri
   return known.empty() || known == rack;
 }
 
+// A drain that is cancelled, or gives up, ends with moves that have not been committed.
+std::vector<const proto::MoveRecord*> all_moves(const GangHistory& gang) {
+  std::vector<const proto::MoveRecord*> moves;
+  for (const std::string& name : gang.cluster.records.moves_of(gang.id()))
+    moves.push_back(gang.cluster.ledger.moves.find(name));
+  for (const std::string& guest : gang.cluster.records.uncommitted()) {
+    const proto::MoveRecord& move = gang.cluster.ledger.guests.find(guest)->uncommitted().move();
+    if (move.gang() == gang.id()) moves.push_back(&move);
+  }
+  return moves;
+}
+
+// An earlier round may have sent any guest's pages into any rack that the staging has entered.
+Names staging_sources(const GangHistory& gang, const std::string& rack) {
+  const proto::Staging& staging = gang.record.staging();
+  if (!has(staging.entered(), rack)) return {};
+  Names sources(staging.former_sources().begin(), staging.former_sources().end());
+  for (const proto::StagedGuest& guest : staging.guests()) sources.insert(guest.source());
+  return sources;
+}
+
 // A host of an unknown rack stands for that rack.
 Names entered_racks(const GangHistory& gang) {
   Names racks = gang.entered;
   racks.erase("");
-  for (const std::string& name : gang.cluster.records.moves_of(gang.id())) {
-    const std::string& host = gang.cluster.ledger.moves.find(name)->destination();
+  for (const proto::MoveRecord* move : all_moves(gang)) {
+    const std::string& host = move->destination();
     if (const std::string& rack = last_record_of(gang, host).rack(); !rack.empty()) {
       racks.insert(rack);
     } else if (gang.entered.contains("")) {
@@ -69,10 +90,9 @@ bool may_have_resent(const GangHistory& gang) {
   if (gang.record.gang().dedup() != proto::Gang::RACK) return false;
   // A host can lose staged pages unseen: once the index is rebuilt, nobody asks it for them.
   if (!gang.record.staging().entered().empty()) return true;
-  const auto troubled = [&](const std::string& name) {
-    const proto::MoveRecord& move = *gang.cluster.ledger.moves.find(name);
-    return move.outcome() == proto::MoveRecord::ABORTED || !move.has_stats() ||
-           move.stats().saw_failure();
+  const auto troubled = [](const proto::MoveRecord* move) {
+    return move->outcome() == proto::MoveRecord::ABORTED || !move->has_stats() ||
+           move->stats().saw_failure() || move->stats().pages().lacked_bases() > 0;
   };
   const auto saw_failure = [&](const auto& rack) {
     return gang.cluster.racks.last_failure_at(rack) > gang.began ||
@@ -81,27 +101,20 @@ bool may_have_resent(const GangHistory& gang) {
   return gang.cluster.records.unreadable_moves_of(gang.id()) > 0 ||
          !gang.cluster.records.what_hides_a_move_of(gang.id()).empty() ||
          std::ranges::any_of(entered_racks(gang), saw_failure) ||
-         std::ranges::any_of(gang.cluster.records.moves_of(gang.id()), troubled);
+         std::ranges::any_of(all_moves(gang), troubled);
 }
 
 std::vector<const proto::MoveRecord*> moves_into(const GangHistory& gang, const std::string& rack) {
-  std::vector<const proto::MoveRecord*> moves;
-  for (const std::string& name : gang.cluster.records.moves_of(gang.id())) {
-    const proto::MoveRecord* move = gang.cluster.ledger.moves.find(name);
-    if (may_be_in(gang, rack, move->destination())) moves.push_back(move);
-  }
+  std::vector<const proto::MoveRecord*> moves = all_moves(gang);
+  std::erase_if(moves, [&](auto* move) { return !may_be_in(gang, rack, move->destination()); });
   return moves;
 }
 
 // Nobody waits for a source that its own leader has lost. But a rack that is silent may be cut off
 // from the coordinator alone, so its sources are asked.
 proto::CountResends count_request_for(const GangHistory& gang, const std::string& rack) {
-  Names sources;
+  Names sources = staging_sources(gang, rack);
   for (const proto::MoveRecord* move : moves_into(gang, rack)) sources.insert(move->source());
-  // An earlier round may have sent any guest's pages there.
-  if (const proto::Staging& staging = gang.record.staging(); has(staging.entered(), rack)) {
-    for (const proto::StagedGuest& guest : staging.guests()) sources.insert(guest.source());
-  }
   proto::CountResends request;
   request.set_gang(gang.id());
   for (const std::string& name : sources) {
@@ -116,15 +129,18 @@ proto::CountResends count_request_for(const GangHistory& gang, const std::string
   return request;
 }
 
-// A pass has no record. So its source must have stayed up, and the sources must have named one for
-// each guest. `confirmed` has the ids of moves and passes alike.
+// A pass has no record. So each source must have stayed up and have answered, and they must have
+// named a pass for each guest. The confirmed ids are of moves and passes alike.
 bool are_passes_known(const GangHistory& gang, const std::string& rack,
-                      std::set<uint64_t> confirmed) {
+                      const proto::ResendCount& resends) {
+  for (const std::string& source : staging_sources(gang, rack)) {
+    if (has_been_out(gang, source) || !has(resends.answered_sources(), source)) return false;
+  }
+  std::set<uint64_t> confirmed(resends.confirmed_moves().begin(), resends.confirmed_moves().end());
   const proto::Staging& staging = gang.record.staging();
   for (const proto::MoveRecord* move : moves_into(gang, rack)) confirmed.erase(move->id());
   size_t guests = 0;
   for (const proto::StagedGuest& guest : staging.guests()) {
-    if (has_been_out(gang, guest.source())) return false;
     guests += gang.cluster.records.rack_of(guest.destination()) == rack;
   }
   return confirmed.size() >= guests && !staging.source_failed() &&
@@ -142,7 +158,7 @@ bool is_exact(const GangHistory& gang, const std::string& rack, const proto::Res
   if (!gang.cluster.records.what_hides_a_move_of(gang.id()).empty()) return false;
   return !may_have_lost_record(gang, rack) ||
          (gang.cluster.records.unreadable_moves_of(gang.id()) == 0 &&
-          are_passes_known(gang, rack, confirmed_moves) &&
+          are_passes_known(gang, rack, resends) &&
           std::ranges::all_of(moves_into(gang, rack), is_known));
 }
 

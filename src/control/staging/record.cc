@@ -122,6 +122,10 @@ void apply_plan(const Records& records, const api::Plan& plan, proto::Staging& s
     if (!move.destination().empty() && !has(staging.entered(), move.destination_rack()))
       staging.add_entered(move.destination_rack());
   }
+  for (const proto::StagedGuest& old : staging.guests()) {
+    if (!old.destination().empty() && !has(staging.former_sources(), old.source()))
+      staging.add_former_sources(old.source());
+  }
   staging.clear_guests();
   for (auto& [name, guest] : guests) *staging.add_guests() = std::move(guest);
 }

@@ -13,6 +13,7 @@ TEST(CpuLimit, IsTheLeastOfTheOpenDrains) {
   EXPECT_EQ(cpu_limit(view, 2)->cores, 1);
   view.add_gangs()->set_cpu_cores(6);
   EXPECT_EQ(cpu_limit(view, 8)->cores, 3.6);
+  EXPECT_TRUE(cpu_limit(view, 8)->is_strict);
   EXPECT_EQ(cpu_limit(view, 64)->cores, 6);
 }
 

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/migration/spare_mark.h"
@@ -40,6 +41,15 @@ printf 'Gangway may have moved %s to another host. Wait for gangwayd to find out
 exit 1
 )sh";
 
+// libvirtd locks its pid file before it has a handler, and the signal would kill it then.
+bool handles_sighup(pid_t pid) {
+  constexpr std::string_view kCaught = "\nSigCgt:";
+  const std::string status = guest::procfs::read(pid, "status").value_or("");
+  const size_t at = status.find(kCaught);
+  return at != std::string::npos &&
+         (std::strtoull(&status[at + kCaught.size()], nullptr, 16) >> (SIGHUP - 1) & 1) != 0;
+}
+
 bool has_libvirtd_run_it() {
   return std::ranges::any_of(kDaemons, [](const std::string& daemon) {
     return guest::Process::find(kReceipt + daemon).has_value();
@@ -67,7 +77,8 @@ void write_start_hook() {
 }
 
 void reload_libvirtd() {
-  if (const std::optional<pid_t> libvirtd = find_libvirtd()) ::kill(*libvirtd, SIGHUP);
+  const std::optional<pid_t> libvirtd = find_libvirtd();
+  if (libvirtd && handles_sighup(*libvirtd)) ::kill(*libvirtd, SIGHUP);
 }
 
 void put_start_hook_in_force(const std::function<void()>& call_libvirtd) {

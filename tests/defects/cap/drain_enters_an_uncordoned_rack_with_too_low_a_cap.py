@@ -5,8 +5,6 @@ and sets its cap to 4 Mbps. When its control host catches up, several times that
 control: r02 is not cordoned, and the drain is refused.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A10
 
 import json
 import os

@@ -3,8 +3,6 @@ another order. A domain with its disks on one of them is refused: the destinatio
 storage". With `control` both mount them in the same order.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 # Slow: it boots whole machines.
 
 

@@ -5,8 +5,6 @@ image's last name. With the argument `v3` the hosts mount with NFS 3. With `cont
 replaced.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 # Slow: it boots whole machines.
 
 import sys

@@ -4,9 +4,6 @@ pages damaged, and forget them. Another guest's pages then cross again, with no 
 control: the label is set before the staging.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E16
-
 
 from pages_lab import CONTROL, ask, crossings, drain_of, lab_up, run, scripted
 from harness import wait_for

@@ -4,9 +4,6 @@ That move's destination and its mirror have lost their daemons. Another source's
 rack, and the drain is cancelled. In the control the first move commits before those daemons die.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A9
-
 
 from faults_lab import Bug, CONTROL, SOURCE, ask, drain_held, is_live, run, watch
 from domains import Fleet

@@ -5,9 +5,6 @@ does not name the rack in `uncounted_racks`.
 control: the domain stays on its host.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A9
-
 
 from pages_lab import CONTROL, ask, crossings, lab_up, live_hosts, run, say, scripted
 from harness import wait_for

@@ -12,8 +12,14 @@ class DrainApi {
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
   // These two throw kConflict if the store cannot spare its members in those places.
-  Task<api::Drain> start_drain(api::DrainRequest request, std::string actor);
-  Task<api::Plan> plan_drain(api::DrainRequest request);
+  // The cordons are taken or lifted for `holder`. `check_wanted` is called last, and throws if the
+  // drain is no longer wanted.
+  Task<api::Drain> start_drain_for(api::DrainRequest request, std::string actor, std::string holder,
+                                   std::function<void()> check_wanted);
+  Task<api::Drain> start_drain(api::DrainRequest request, const std::string& actor) {
+    return start_drain_for(std::move(request), actor, actor, [] {});
+  }
+  Task<api::Plan> plan_drain(api::DrainRequest request, std::string_view holder = "");
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);
   // These two call a place safe only on evidence that they have gathered themselves.

@@ -14,7 +14,8 @@ def need(condition, what):
 def main(case, racks=(1, 2)):
     """`case(rig)` returns whether the system behaved rightly, and why. The argument 11.3 chooses that libvirt."""
     try:
-        from recorded_lab import Rig, process_ids
+        from gangway_lab import process_ids
+        from recorded_lab import Rig
 
         process_ids.enter_own()
         with Rig(1, "11.3" if "11.3" in sys.argv[1:] else "9.0", racks) as rig:

@@ -47,3 +47,19 @@ After `pre-switchover`, Perform waits for as long as libvirt calls the guest run
 | **libvirt's dump, to a path that cannot exist** | Chosen. It stops and resumes the guest in one job, also if the daemon dies. QEMU's STOP is the proof. It costs a line in libvirtd's log |
 
 Without a STOP, as for a guest that sleeps, the pause reads all memory.
+
+## A gate in libvirtd: tried, and not shipped
+
+libvirt checks a caller's rights before it takes a job. A preloaded library of 20 lines replaced `virAccessManagerCheckDomain`. It refused `suspend` and `stop` to all but `gangwayd`, for a domain that had a move file.
+`suspend_in_the_pause_is_lost.py` and `destroy_of_the_spare_copy_is_lost.py` then passed on libvirt 9.0 and 11.3, once each. Both failed without it. Edits, restarts of libvirtd and Nova were not tried.
+
+It is not shipped, for two reasons:
+
+- It rests on five private functions, whose symbol version changes with each release, and on the place of the UUID in a private structure. A mistake there would strike every call of libvirtd.
+- It keeps an administrator from stopping a guest for as long as the move file lasts. With `gangwayd` down, that has no limit.
+
+## What stays
+
+- **A destination's daemon dies around Finish.** libvirt lets no command reach an arriving QEMU, so the latch cannot be closed before Finish. From then on anybody may resume that copy, and nothing records whether somebody did.
+  So a copy that then dies is not replaced by the source's, and one whose memory differs stays paused. The one failure of `test_the_second_hook_does_not_say_moved_of_a_domain_that_goes_back` fits the first case: that test kills both, with Finish waiting. Only the gate would end the doubt.
+- **libvirtd 9.0 can crash** if a domain ends in Perform. Only Perform saves the devices in a job that Confirm can end, so a move cannot avoid it.

@@ -1,12 +1,12 @@
 #include "libvirt/checks/stalled_disks.h"
 
 #include <fcntl.h>
-#include <libvirt/libvirt-qemu.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "libvirt/qemu/monitor.h"
 #include "libvirt/storage/detached.h"
 #include "libvirt/storage/identity.h"
 
@@ -35,14 +35,6 @@ void read_past_cache(const Path& path) {
   std::ignore = ::read(file.descriptor(), block, sizeof block);
 }
 
-// Null if QEMU refuses the command.
-json ask_qemu(const DomainHandle& domain, const char* command, const json& arguments) {
-  char* reply = nullptr;
-  const json question{{"execute", command}, {"arguments", arguments}};
-  check(virDomainQemuMonitorCommand(domain.get(), question.dump().c_str(), &reply, 0));
-  return json::parse(take(reply)).value("return", json());
-}
-
 // Only QEMU can reach a disk on the network. It does not wait for this read, but counts it.
 bool completes_a_read(const DomainHandle& domain, pugi::xml_node disk, Time deadline) {
   const auto reads = [&] {
@@ -55,7 +47,7 @@ bool completes_a_read(const DomainHandle& domain, pugi::xml_node disk, Time dead
   const std::string line =
       fmt::format(R"(qemu-io -d {} "aio_read -q 0 512")",
                   disk.child("privateData").child("qom").attribute("name").value());
-  const json complaint = ask_qemu(domain, "human-monitor-command", {{"command-line", line}});
+  const json complaint = ask_qemu(domain.get(), "human-monitor-command", {{"command-line", line}});
   if (!complaint.is_string() || !complaint.get<std::string>().empty()) return true;
   return comes_true(deadline, [&] { return reads() != before; });
 }
@@ -76,7 +68,8 @@ bool completes_its_requests(const DomainHandle& domain, pugi::xml_node disk, Tim
   const std::string path = "/machine/peripheral/" + owner_of_queues(disk) + "/virtio-backend";
   for (int queue = 0;; ++queue) {
     const auto look = [&] {
-      return ask_qemu(domain, "x-query-virtio-queue-status", {{"path", path}, {"queue", queue}});
+      return ask_qemu(domain.get(), "x-query-virtio-queue-status",
+                      {{"path", path}, {"queue", queue}});
     };
     const json first = look();
     if (!first.is_object()) return true;

@@ -21,7 +21,7 @@ namespace gangway::libvirt {
 // The source's side of a domain's moves.
 //
 // libvirt lets nobody change or resume a domain while it has a migration job. So a job lasts only
-// from get_ready() on, and begin() and quiet_stop() each make a brief one. Nothing of QEMU's stream
+// from get_ready() on, and begin() makes a brief one. Nothing of QEMU's stream
 // reaches the destination before the pause, so after cancel() the same move can start another job.
 class Outgoing final : public guest::Departure {
  public:

@@ -28,6 +28,13 @@ Task<size_t> count_silent(net::Network& network, const ledger::Ledger& ledger, N
 
 Task<> consider_taking_over(net::Network& network, Records& records, ledger::Election& election) {
   const ledger::Ledger& ledger = records.ledger;
+  // Its own list of revocations may lack it.
+  if (const auto* holder = election.coordinator();
+      holder && ledger.etcd.is_revoked(holder->name())) {
+    spdlog::warn("the certificate of the coordinator, {}, is revoked", holder->name());
+    const ledger::Term term{ledger.elections.revision(ledger::Ledger::kCoordinator)};
+    co_return co_await election.take_over(term, {});
+  }
   const auto [silence, revision] = value_at(records.unreachable_racks.all(), kUnreachableRacks);
   if (silence.term() != ledger.elections.revision(ledger::Ledger::kCoordinator)) co_return;
   const Names missed(silence.racks().begin(), silence.racks().end());
@@ -56,7 +63,7 @@ Task<> consider_taking_over(net::Network& network, Records& records, ledger::Ele
 Task<> stand_by(net::Network& network, Records& records, ledger::Election& election) {
   for (;;) {
     co_await sleep(kLookEvery);
-    if (election.term()) continue;
+    if (election.term() || !election.why_unfit().empty()) continue;
     if (const auto error = co_await try_await(consider_taking_over(network, records, election))) {
       spdlog::warn("standing by: {}", error->what());
     }
@@ -115,10 +122,20 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
     connection->close("it has answered");
     co_return true;
   };
+  election.why_unfit = std::bind_front(&Coordinator::why_unfit, this);
   // A record that goes may have become unreadable, which the table does not show yet.
   records_.settings.observe([this](auto&, const auto*, const auto* after) {
     if (after != nullptr) adopt_safest_settings();
   });
+}
+
+// Such a host keeps its old connections to the store, but clients can make no new one to it.
+std::string Coordinator::why_unfit() const {
+  net::Credentials& credentials = network_.credentials();
+  if (credentials.expiry_unix_seconds() < unix_ms() / 1000)
+    return "its certificate has expired; see `gangway certs`";
+  if (credentials.is_revoked(credentials.identity())) return "its certificate is revoked";
+  return replaced_because_;
 }
 
 // An unreadable record may be the strictest, so nothing is relaxed while there is one.
@@ -181,13 +198,16 @@ Task<> Coordinator::publish_settings() {
     note_housemates(records_.ledger, own_settings_.boot_id, own);
     adopt_safest_settings();
     const proto::ControlSettings& stored = value_at(records_.settings.all(), self).record;
-    if (stored.SerializeAsString() == own.SerializeAsString()) continue;
+    if (stored.SerializeAsString() == own.SerializeAsString() && replaced_because_.empty())
+      continue;
     if (const auto error = co_await try_await(
             check_has_the_member(records_.ledger.etcd, self, own.member_address()))) {
+      if (error->kind() == Error::kConflict) replaced_because_ = error->what();
       if (std::exchange(complaint, error->what()) != error->what())
         spdlog::warn("not publishing this host's settings: {}", complaint);
       continue;
     }
+    replaced_because_.clear();
     etcd::Transaction transaction;
     records_.settings.renew(transaction, self, own);
     co_await try_await(records_.ledger.lineage.transact(std::move(transaction)));

@@ -43,6 +43,7 @@ class Coordinator {
 
  private:
   Task<> publish_settings();
+  std::string why_unfit() const;
   void adopt_safest_settings();
   bool is_control_host(const std::string& name) const;
   std::map<std::string, proto::ControlSettings> all_settings() const;  // by control host
@@ -53,6 +54,7 @@ class Coordinator {
   Settings settings_ = own_settings_;  // with the safest `copies` of all hosts
   Records records_;
   std::shared_ptr<Reconciler> reconciler_;
+  std::string replaced_because_;  // another machine has this one's name in the store
 };
 
 }  // namespace gangway::control

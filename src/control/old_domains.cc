@@ -185,16 +185,4 @@ Task<> convert_old_domains(ClusterView& cluster, OtherControls others) {
   }
 }
 
-Task<> drop_old_verdicts(ClusterView& cluster) {
-  const ledger::Ledger& ledger = cluster.ledger;
-  const auto drop = [&](etcd::Transaction& to, const std::string& name) -> std::optional<Event> {
-    const auto& [move, revision] = value_at(ledger.moves.all(), name);
-    if (move.outcome() == proto::MoveRecord::NEVER_OPENED && move.has_domain() &&
-        ledger::is_of_upgrade(move))
-      ledger.moves.erase(to, name, revision);
-    return {};
-  };
-  co_await write_each(cluster, names_in(ledger.moves), drop);
-}
-
 }  // namespace gangway::control

@@ -24,7 +24,4 @@ using OtherControls = std::function<std::map<std::string, std::string>()>;
 // hosts run this release. Throws as refuse_old_moves().
 Task<> convert_old_domains(ClusterView& cluster, OtherControls others);
 
-// For a store from a backup, whose records may have been out of date when they were converted.
-Task<> drop_old_verdicts(ClusterView& cluster);
-
 }  // namespace gangway::control

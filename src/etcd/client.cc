@@ -65,11 +65,15 @@ Json removal(std::string_view key) { return {{"request_delete_range", {{"key", e
 
 std::string request_for(const Transaction& transaction) {
   Json request = Json::object();
-  for (const auto& [key, revision] : transaction.expect) {
+  const auto compare = [&](const std::string& key, Revision revision) -> Json& {
+    request["failure"].push_back({{"request_range", {{"key", encode(key)}}}});
     request["compare"].push_back(
         {{"key", encode(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(revision)}});
-    request["failure"].push_back({{"request_range", {{"key", encode(key)}}}});
-  }
+    return request["compare"].back();
+  };
+  for (const auto& [key, revision] : transaction.expect) compare(key, revision);
+  for (const auto& [key, revision] : transaction.expect_at_least)
+    compare(key, revision - 1)["result"] = "GREATER";
   for (const auto& [key, value] : transaction.writes) {
     request["success"].push_back(
         value ? Json{{"request_put",
@@ -84,6 +88,7 @@ Outcome outcome_of(const Transaction& transaction, const Json& reply) {
   Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
   if (outcome.succeeded) return outcome;
   for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;
+  for (const auto& [key, revision] : transaction.expect_at_least) outcome.found[key].key = key;
   for (const Json& response : part_of(reply, "responses")) {
     for (const Json& pair : part_of(part_of(response, "response_range"), "kvs")) {
       const Entry entry = entry_from(pair);
@@ -339,6 +344,11 @@ Task<> Client::watch(Revision after, Duration silence,
     changes(std::move(batch));
   };
   co_await member.stream("/v3/watch", request.dump(), silence, take_line, pace);
+}
+
+bool Client::is_revoked(const std::string& member) const {
+  const auto found = std::ranges::find(members_, member, &Gateway::name);
+  return found != members_.end() && (*found)->is_revoked();
 }
 
 Task<std::vector<Client::MemberHealth>> Client::health() {

@@ -36,6 +36,7 @@ struct Transaction {
 
   std::map<std::string, Revision> expect;
   std::map<std::string, std::optional<std::string>> writes;  // no value: remove the key
+  std::map<std::string, Revision> expect_at_least;           // these count as part of `expect`
 };
 
 struct Outcome {
@@ -111,6 +112,7 @@ class Client {
   // configuration lacks are listed too, as down. Takes at most three seconds, and does not throw.
   Task<std::vector<MemberHealth>> roll_call();
 
+  bool is_revoked(const std::string& member) const;  // by the certificate that it showed last
   size_t members() const { return members_.size(); }
   // The size of the largest member's database, with its history, when health() was last answered.
   uint64_t database_bytes() const { return database_bytes_; }

@@ -58,6 +58,7 @@ Task<> SourceMove::open() {
     throw Error(Error::kConflict, "the ledger would not open the move");
   }
   if (!guest_->definition().has_libvirt()) handover_.set_life(record->first_instance());
+  if (guest_->definition().has_libvirt()) handover_.set_has_move_file();
   const std::chrono::microseconds max_pause(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang.max_pause_us());
   stats_.set_max_pause_us(max_pause.count());

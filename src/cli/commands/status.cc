@@ -46,6 +46,12 @@ std::string describe_guests(const api::Status& status) {
 
 void add_disputes(Columns& columns, const api::Status& status) {
   if (status.disputes().empty()) return;
+  if (status.disputes(0).host() == status.coordinator()) {
+    columns.add({"WRONG STORE",
+                 fmt::format("store {} is from a backup, and decides nothing", status.store_id())});
+    columns.add({"", "bring the right store back, or see `gangway store accept --help`"});
+    return;
+  }
   std::map<std::string, std::vector<std::string>> hosts;  // by the store that they know
   for (const auto& dispute : status.disputes()) hosts[dispute.store_id()].push_back(dispute.host());
   for (const auto& [known, names] : hosts) {
@@ -172,9 +178,11 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
       "Call places safe although the lost store had other hosts: `gangway host list` has every "
       "host that may run a guest");
   command->footer(
-      "Use it only if the right store is lost for good. Guests that have moved since this store's\n"
-      "time may then run in two places, and later images may be deleted: read docs/store.md "
-      "first.");
+      "Use it only if the right store is lost for good, and read docs/store.md first. It cancels\n"
+      "every open drain, roll and staging, and a domain whose move is not settled then needs\n"
+      "`gangway vm settle`. Later cordons are lost, and later images may be deleted.\n"
+      "If only one host disputes a store that the others trust, only that host's moves are "
+      "affected.");
 }
 
 }  // namespace gangway::cli

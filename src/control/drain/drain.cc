@@ -1,5 +1,6 @@
 #include "control/drain/drain.h"
 #include "control/nova/hooks.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 
@@ -22,7 +23,10 @@ void Drain::step(const Changes& changes) {
   if (changes.places || changes.drains) state_.outlook.rebase();
   if (replanner_.has_started()) state_.outlook.step();
   watchdog_.step();
-  closer_.step();
+  // The closer shuts guests down and says "safe". An older store's drain may have ended long ago.
+  const ledger::Ledger& ledger = state_.cluster.ledger;
+  const bool is_in_doubt = ledger::has_lost_decisions(ledger) || ledger::is_on_probation(ledger);
+  if (!is_in_doubt || state_.record.state() == proto::DrainRecord::CANCELLING) closer_.step();
 }
 
 void Drain::start_task(std::string what, std::function<Task<>()> body) {

@@ -192,6 +192,7 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
       return fmt::format("{} does not trust the store; see `gangway status`", host);
     }
   }
+  if (ledger::is_disputed(ledger)) return "the store may lack decisions; see `gangway status`";
   if (std::string why = why_former_hosts_are_awaited(records); !why.empty()) return why;
   if (ledger::is_staging(drain)) return "a staging moves no guest";
   if (drain.has_trial()) return "a trial empties no host";

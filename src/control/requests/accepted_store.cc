@@ -1,6 +1,7 @@
 #include "control/requests/accepted_store.h"
 
-#include "control/old_domains.h"
+#include "ledger/server/disputes.h"
+
 namespace gangway::control {
 namespace {
 
@@ -67,6 +68,29 @@ bool has_unknown_host_come(const ledger::Ledger& ledger) {
   });
 }
 
+// Returns the digest of the lost store's hosts.
+uint64_t stage_loss(const ledger::Ledger& ledger, etcd::Transaction& transaction) {
+  const auto& former = ledger.former;
+  former.require_readable(std::string(kLatestMark));
+  const proto::StoreMark* known = former.find(kLatestMark);
+  proto::StoreMark latest = latest_disputed(ledger);
+  const uint64_t hosts = known != nullptr ? known->hosts() : 0;
+  if (ledger::is_restored(ledger))
+    former.renew(transaction, ledger::kAcceptedAt, ledger.lineage.latest());
+  if (latest.hosts() == 0) return hosts;  // there is none, or an earlier release has written it
+  const bool is_new_loss = ledger::is_of_new_loss(ledger, latest);
+  // A host that was off may bring an older mark, even one of an earlier loss.
+  if (!is_new_loss && !is_later(latest, *known)) latest = *known;
+  const bool is_in_doubt = has_rival(ledger, latest);
+  if (is_in_doubt) latest.set_hosts(kUnknownHosts);
+  former.renew(transaction, kLatestMark, latest);
+  former.renew(transaction, ledger::kReachedByTwo, reached_by_two(ledger, latest));
+  if (is_new_loss) former.renew(transaction, ledger::kAcceptedAt, ledger.lineage.latest());
+  if (is_new_loss || is_in_doubt || latest.hosts() != hosts || has_unknown_host_come(ledger))
+    former.renew(transaction, kFormerStore, latest);
+  return latest.hosts();
+}
+
 std::string or_insist(const std::string& awaited, const proto::GuestRecord& guest) {
   return fmt::format("{}; if you are sure that no host runs it or will, run `gangway vm reboot {}`",
                      awaited, guest.definition().name());
@@ -74,23 +98,20 @@ std::string or_insist(const std::string& awaited, const proto::GuestRecord& gues
 
 }  // namespace
 
-Task<> drop_moves_of_domains(ClusterView& cluster, std::string actor) {
-  co_await drop_old_verdicts(cluster);
-  const auto& guests = cluster.ledger.guests;
-  Names names = cluster.records.moving();
-  names.merge(Names(cluster.records.uncommitted()));
-  for (const std::string& name : names) {
-    co_await cluster.term.change([&](etcd::Transaction& transaction) {
-      const auto& [guest, revision] = value_at(guests.all(), name);
-      // A host that returns late is accepted too, and by then this store has moves of its own.
-      const proto::StoreMark* accepted = cluster.ledger.former.find(ledger::kAcceptedAt);
-      if (guest.definition().has_libvirt() &&
-          (accepted == nullptr || revision <= accepted->revision())) {
-        guests.erase(transaction, name, revision);
-      }
-      return Event{actor, "accept-store", name, "", "the outcome of its move is not known"};
-    });
+std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
+
+void add_disputes(const ClusterView& cluster, api::Status& status) {
+  const ledger::Ledger& ledger = cluster.ledger;
+  const auto add = [&](const std::string& host, const proto::StoreMark& mark) {
+    api::StoreDispute& dispute = *status.add_disputes();
+    dispute.set_host(host);
+    dispute.set_store_id(store_name(mark.store()));
+  };
+  for (const auto& [host, stored] : ledger.disputes.all()) {
+    if (stored.record.has_mark() && !stored.record.accepted()) add(host, stored.record.mark());
   }
+  if (status.disputes().empty() && ledger::is_restored(ledger) && !ledger::is_on_probation(ledger))
+    add(cluster.network.identity().name, ledger.lineage.latest());
 }
 
 std::string awaited_after_new_store(const ClusterView& cluster, const proto::GuestRecord& guest,
@@ -137,33 +158,16 @@ std::string awaited_of_unknown_hosts(const ClusterView& cluster, const proto::Gu
       guest);
 }
 
-Task<uint64_t> await_former_hosts(ClusterView& cluster) {
-  const auto& former = cluster.ledger.former;
-  uint64_t hosts = 0;
+uint64_t former_hosts(const ledger::Ledger& ledger) {
+  etcd::Transaction unused;
+  return stage_loss(ledger, unused);
+}
+
+Task<> await_former_hosts(ClusterView& cluster) {
   co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    former.require_readable(std::string(kLatestMark));
-    const proto::StoreMark* known = former.find(kLatestMark);
-    proto::StoreMark latest = latest_disputed(cluster.ledger);
-    hosts = known != nullptr ? known->hosts() : 0;
-    if (latest.hosts() == 0) return {};  // there is none, or an earlier release has written it
-    const bool is_new_loss =
-        known == nullptr || latest.losses() > known->losses() ||
-        (latest.losses() == known->losses() && latest.store() != known->store());
-    // A host that was off may bring an older mark, even one of an earlier loss.
-    if (!is_new_loss && !is_later(latest, *known)) latest = *known;
-    const bool is_in_doubt = has_rival(cluster.ledger, latest);
-    if (is_in_doubt) latest.set_hosts(kUnknownHosts);
-    former.renew(transaction, kLatestMark, latest);
-    former.renew(transaction, ledger::kReachedByTwo, reached_by_two(cluster.ledger, latest));
-    if (is_new_loss)
-      former.renew(transaction, ledger::kAcceptedAt, cluster.ledger.lineage.latest());
-    if (is_new_loss || is_in_doubt || latest.hosts() != hosts ||
-        has_unknown_host_come(cluster.ledger))
-      former.renew(transaction, kFormerStore, latest);
-    hosts = latest.hosts();
+    stage_loss(cluster.ledger, transaction);
     return {};
   });
-  co_return hosts;
 }
 
 Task<> stop_awaiting_former_hosts(ClusterView& cluster, Event event) {

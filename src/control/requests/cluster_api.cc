@@ -17,8 +17,6 @@ constexpr Duration kEventsSettle = 5s;
 constexpr Duration kRecoveryWait = 5s;
 constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
 
-std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
-
 proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& request) {
   group.set_name(request.name());
   if (request.has_separate_hosts()) group.set_separate_hosts(request.separate_hosts());
@@ -160,80 +158,6 @@ Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
   co_await control::forget_host(reconciler->cluster, request.host(), actor);
 }
 
-// A guest that was down in the backup may have been started anywhere since. One that is lost later
-// gets the same note from its host's PowerRecord.
-static Task<> note_backup_in_lost_guests(ClusterView& cluster, uint64_t later_hosts) {
-  const auto& guests = cluster.ledger.guests;
-  const auto is_lost = [&](const std::string& name) {
-    const proto::GuestRecord* guest = guests.find(name);
-    return guest != nullptr && guest->has_restart() &&
-           guest->state() != proto::GuestRecord::RUNNING;
-  };
-  Names lost;
-  for (const auto& [name, stored] : guests.all()) {
-    if (is_lost(name)) lost.insert(name);
-  }
-  for (const std::string& name : lost) {
-    co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-      if (!is_lost(name)) return {};
-      ledger::Effect noted{.guest = *guests.find(name)};
-      noted.guest->mutable_restart()->mutable_from_backup()->set_hosts(later_hosts);
-      cluster.records.stage(transaction, name, guests.revision(name), noted);
-      return {};
-    });
-  }
-}
-
-Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const std::string id = store_name(ledger_.lineage.latest().store());
-  if (request.store_id() != id) {
-    throw Error(Error::kConflict, "this is store {}, not {:.64}; see `gangway status`", id,
-                request.store_id());
-  }
-  api::AcceptedStore reply;
-  for (const auto& [host, dispute] : ledger_.disputes.all()) {
-    if (dispute.record.has_mark()) reply.add_hosts(host);
-  }
-  const uint64_t later_hosts = co_await await_former_hosts(reconciler->cluster);
-  if (!reply.hosts().empty()) {
-    co_await note_backup_in_lost_guests(reconciler->cluster, later_hosts);
-    co_await drop_moves_of_domains(reconciler->cluster, actor);
-  }
-  // These may have disputed it too, and may run guests that it has elsewhere.
-  std::vector<std::string> silent;
-  for (const auto& [host, stored] : ledger_.hosts.all()) {
-    if (!reply.hosts().empty() && !reconciler->cluster.racks.live(host)) silent.push_back(host);
-  }
-  for (const std::string& host : silent) {
-    co_await reconciler->cluster.fencing.note_backup(host, later_hosts);
-    co_await reconciler->cluster.term.change(
-        [&](etcd::Transaction& transaction) -> std::optional<Event> {
-          if (ledger_.disputes.revision(host) != 0) return {};
-          proto::DisputeRecord awaited;
-          awaited.set_rack(records_.rack_of(host));
-          awaited.set_was_silent(true);
-          ledger_.disputes.put(transaction, host, 0, awaited);
-          return {};
-        });
-  }
-  if (request.no_hosts_missing()) {
-    const Event event{actor, "former-hosts", "", "", "no host of the lost store is missing"};
-    co_await stop_awaiting_former_hosts(reconciler->cluster, event);
-  }
-  for (const std::string& host : reply.hosts()) {
-    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-      auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
-      if (revision != 0 && !dispute.accepted()) {
-        dispute.set_accepted(true);
-        ledger_.disputes.put(transaction, host, revision, dispute);
-      }
-      return Event{actor, "accept-store", host, "", "is to follow store " + id};
-    });
-  }
-  co_return reply;
-}
-
 Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
   if (group.has_max_pause_us()) check_max_pause(group.max_pause_us());
   api::UpdateGroup request;
@@ -318,13 +242,7 @@ Task<api::Status> ClusterApi::status() {
   if (const auto* broken = ledger_.broken_promises.find(ledger::Ledger::kByteForByte)) {
     *status.mutable_broken_promise() = *broken;
   }
-  for (const auto& [host, stored] : ledger_.disputes.all()) {
-    if (!stored.record.has_mark()) continue;
-    if (stored.record.accepted()) continue;
-    api::StoreDispute& dispute = *status.add_disputes();
-    dispute.set_host(host);
-    dispute.set_store_id(store_name(stored.record.mark().store()));
-  }
+  add_disputes(reconciler->cluster, status);
   status.set_awaits_former_hosts(!why_former_hosts_are_awaited(records_).empty());
   for (const std::string& key : ledger_.cache.unreadable_keys()) status.add_unreadable_records(key);
   for (const std::string& text : coordinator_.differing_settings())

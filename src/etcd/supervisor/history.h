@@ -8,8 +8,10 @@
 namespace gangway::etcd {
 
 inline constexpr std::string_view kHistoryKey = "/gangway/history";
+// A supervisor writes this once for each restore. Its StoreMark's `store` names the backup.
+inline constexpr std::string_view kRestoredKey = "/gangway/former/restored";
 
-// Each start of a control host's daemon adds one. These take 15 KB.
+// A control host's daemon adds one at each start, and after each outage. These take 15 KB.
 constexpr int kMaxPastEras = 1000;
 
 // Whether the mark lies in this history, or will once its latest era has reached that revision.

@@ -250,6 +250,19 @@ Task<> Membership::finish_rejoin() {
                           .writes = {{kTurnKey, std::nullopt}}});
 }
 
+Task<> Membership::note_restore(uint32_t backup) {
+  const std::string key(kRestoredKey);
+  proto::StoreMark note;
+  note.set_store(backup);
+  const std::string value = note.SerializeAsString();
+  for (Revision revision = 0;;) {
+    Outcome outcome =
+        co_await own_.transact({.expect = {{key, revision}}, .writes = {{key, value}}});
+    if (outcome.succeeded || outcome.found[key].value == value) co_return;
+    revision = outcome.found[key].revision;
+  }
+}
+
 Task<> Membership::hand_lead_to(std::string name) {
   const Json entry = co_await entry_of(std::move(name));
   if (entry.is_null()) co_return;

@@ -32,6 +32,8 @@ class Membership {
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
   Task<> finish_rejoin();
+  // Writes kRestoredKey, unless another supervisor has done so for this backup.
+  Task<> note_restore(uint32_t backup);
   // Makes that member the leader in place of this host's.
   Task<> hand_lead_to(std::string name);
 

@@ -136,6 +136,19 @@ void StoreDirectory::forget_learner() {
   if (fs::remove(etcd() / "learner")) sync_directory(etcd());
 }
 
+std::optional<uint32_t> StoreDirectory::restored_backup() const {
+  if (!fs::exists(etcd() / "restored")) return std::nullopt;
+  return std::strtoul(read_file(etcd() / "restored").c_str(), nullptr, 10);
+}
+
+void StoreDirectory::note_restored_backup(uint32_t latest_record) {
+  replace_file(etcd() / "restored", std::to_string(latest_record));
+}
+
+void StoreDirectory::forget_restored_backup() {
+  if (fs::remove(etcd() / "restored")) sync_directory(etcd());
+}
+
 // The file holds the record twice, so that damage shows.
 proto::SeenHistory StoreDirectory::seen_history() const {
   const Path path = etcd() / "history";

@@ -10,6 +10,7 @@ namespace gangway::etcd {
 //   etcd/           etcd's own, but for these:
 //     history       see seen_history()
 //     learner       see has_no_vote()
+//     restored      see restored_backup()
 //     seal          see break_seal()
 //     witness       see is_current()
 //   previous/       an earlier etcd/, until its replacement has caught up
@@ -40,6 +41,12 @@ class StoreDirectory {
   bool has_no_vote() const;
   void note_learner(uint64_t id);
   void forget_learner();
+
+  // LogEnd::latest_record of the backup from which the log was made, until the store itself says
+  // so.
+  std::optional<uint32_t> restored_backup() const;
+  void note_restored_backup(uint32_t latest_record);
+  void forget_restored_backup();
 
   // Which store the log belongs to, and how far that store had come. It is set aside with the log.
   // Empty if it was never saved, or is damaged. Any thread may save it.

@@ -233,8 +233,10 @@ class Supervisor {
 
   Task<> finish_rejoin() {
     const uint64_t state_id = state_id_;
+    if (const auto backup = files_.restored_backup()) co_await membership_.note_restore(*backup);
     co_await membership_.finish_rejoin();
     if (state_id != state_id_) co_return;
+    files_.forget_restored_backup();
     member_.note_caught_up();
     rejoined_ = true;
     restarts_ = 0;
@@ -270,6 +272,7 @@ class Supervisor {
     proto::HaltedMember halted;
     halted.set_state_id(renew_state_id());
     const LogEnd log = member_.log_end();
+    if (log.is_restored()) files_.note_restored_backup(log.latest_record);
     halted.set_last_term(log.term);
     halted.set_last_index(log.index);
     halted.set_damaged(log.damaged);

@@ -155,6 +155,7 @@ RunDecision Handover::on_answer(const std::optional<proto::GuestRecord>& record)
   // A deletion shows as a DELETING record, so a store that has none has lost it. If the root has
   // been sent, the source's instance may be the only one or a second one, and nobody can say which.
   if (!record && !is_source()) return RunDecision::kEnd;
+  if (!record && root_sent_ && has_move_file_) return RunDecision::kKeep;
   if (!record) return root_sent_ ? RunDecision::kWait : RunDecision::kRun;
   if (record->has_move() && record->move().id() == move_) return RunDecision::kWait;
   // Any other open move is a leftover of this host, which has sent no root for it and never will.

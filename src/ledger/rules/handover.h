@@ -62,6 +62,9 @@ class Handover {
     return life_ == 0 || record.first_instance() == life_;
   }
 
+  // Source of a domain. Its move file outlasts the move, so it need not wait for a lost record.
+  void set_has_move_file() { has_move_file_ = true; }
+
   // Source: just before the root is sent. Returns false if it must not be.
   [[nodiscard]] bool mark_root_sent();
   // Destination: the roots are equal and the image is finished. Returns false if it is too late.
@@ -88,6 +91,7 @@ class Handover {
   MoveId move_;
   InstanceId instance_;
   uint64_t life_ = 0;
+  bool has_move_file_ = false;
   bool root_sent_ = false;
   std::optional<proto::Image> image_;
   std::optional<proto::ChangeGuest::AbortMove> abort_;

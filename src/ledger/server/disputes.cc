@@ -1,5 +1,6 @@
 #include "ledger/server/disputes.h"
 
+#include "base/lists.h"
 #include "ledger/rules/call_times.h"
 #include "ledger/server/optimistic_update.h"
 
@@ -15,6 +16,14 @@ constexpr Duration kProbation = kCheckInInterval + kCallTimeout;
 // the host takes from the accepted store is of a later era.
 bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
   return a.store() == b.store() && a.era() == b.era();
+}
+
+bool stands(const proto::DisputeRecord& dispute) {
+  return dispute.has_mark() && !dispute.accepted();
+}
+
+bool is_loading(const Ledger& ledger) {
+  return ledger.cache.revision() < ledger.lineage.opened_revision();
 }
 
 }  // namespace
@@ -65,30 +74,59 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   if (const proto::StoreMark* accepted = ledger.former.find(kAcceptedAt))
     stamp.mutable_latest()->set_accepted_in(accepted->era());
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
-  // Domains have no records, so a host with libvirt stands for them.
-  const auto has_guests = [&] {
-    const auto has_libvirt = [](const auto& host) { return host.second.record.has_libvirt(); };
-    return !ledger.guests.all().empty() || std::ranges::any_of(ledger.hosts.all(), has_libvirt);
-  };
-  const bool too_early = mark.store() == 0 && (!has_guests() || is_on_probation(ledger));
+  const bool too_early = mark.store() == 0 && (!ledger.has_guests() || is_on_probation(ledger));
   stamp.set_keep(!too_early && !is_disputed(ledger));
   const proto::DisputeRecord* dispute = ledger.disputes.find(caller);
   if (dispute != nullptr && dispute->has_mark()) stamp.set_keep(dispute->accepted());
   return stamp;
 }
 
-bool is_on_probation(const Ledger& ledger) {
-  const bool is_loading = ledger.cache.revision() < ledger.lineage.opened_revision();
-  return now() < ledger.lineage.opened_at() + kProbation &&
-         (is_loading || ledger.was_found_with_guests());
+bool is_restored(const Ledger& ledger) {
+  return ledger.former.revision(kRestoredAt) > ledger.former.revision(kAcceptedAt);
 }
 
 bool is_disputed(const Ledger& ledger) {
-  const auto stands = [](const auto& entry) {
-    return entry.second.record.has_mark() && !entry.second.record.accepted();
-  };
+  const auto is_standing = [](const auto& entry) { return stands(entry.second.record); };
   const auto unreadable = std::ssize(ledger.disputes.unreadable());  // these may stand too
-  return std::ranges::count_if(ledger.disputes.all(), stands) + unreadable >= kMinDisputes;
+  return is_restored(ledger) ||
+         std::ranges::count_if(ledger.disputes.all(), is_standing) + unreadable >= kMinDisputes;
+}
+
+bool is_of_new_loss(const Ledger& ledger, const proto::StoreMark& mark) {
+  const proto::StoreMark* known = ledger.former.find(kLatestMark);
+  return known == nullptr || mark.losses() > known->losses() ||
+         (mark.losses() == known->losses() && mark.store() != known->store());
+}
+
+std::set<std::string> witnesses_of_loss(const Ledger& ledger) {
+  std::set<std::string> hosts;
+  for (const auto& [host, dispute] : ledger.disputes.all()) {
+    const proto::StoreMark& mark = dispute.record.mark();
+    const bool is_ours =
+        ledger.hosts.find(host) != nullptr || mark.store() == ledger.lineage.latest().store();
+    if (stands(dispute.record) && is_ours && is_of_new_loss(ledger, mark)) hosts.insert(host);
+  }
+  return hosts;
+}
+
+bool has_lost_decisions(const Ledger& ledger) {
+  return is_restored(ledger) || std::ssize(witnesses_of_loss(ledger)) >= kMinDisputes;
+}
+
+bool is_on_probation(const Ledger& ledger) {
+  if (ledger.has_guests() && now() < ledger.lineage.returned_at() + kProbation) return true;
+  return now() < ledger.lineage.opened_at() + kProbation &&
+         (is_loading(ledger) || ledger.was_found_with_guests());
+}
+
+void check_may_decide(const Ledger& ledger, const std::vector<std::string>& ends) {
+  if (is_loading(ledger) || is_on_probation(ledger))
+    throw Error(Error::kUnknown,
+                "the store has only just been found, and hosts may yet dispute it");
+  for (const std::string& host : witnesses_of_loss(ledger)) {
+    if (has(ends, host))
+      throw Error(Error::kUnknown, "{} does not trust the store; see `gangway status`", host);
+  }
 }
 
 }  // namespace gangway::ledger

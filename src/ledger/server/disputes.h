@@ -23,13 +23,29 @@ void check_may_direct(const Ledger& ledger, const proto::StoreMark& mark);
 proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
                             const proto::StoreMark& mark);
 
-// Whether so many hosts dispute the store that it must be the wrong one. Hosts that cannot tell
-// are then given no mark and no guest to restart, and those without a mark are not answered at all.
+// Whether a supervisor has started the store from a backup, and nobody has accepted it since.
+bool is_restored(const Ledger& ledger);
+
+// Whether the store is restored, or so many hosts dispute it that it must be the wrong one. Hosts
+// that cannot tell are then given no mark and no guest to restart, and those without a mark are not
+// answered at all.
 bool is_disputed(const Ledger& ledger);
 
-// Whether this control host has only just found a store with guests in it, so that hosts have not
-// had the time to dispute it. So soon, a host without a mark is given none, and no guest is
-// restarted.
+// Whether the mark is of a store whose loss no administrator has accepted yet.
+bool is_of_new_loss(const Ledger& ledger, const proto::StoreMark& mark);
+// The hosts of this cluster that dispute the store with such a mark. This leaves out the hosts that
+// were off during an acceptance, and those that have only just been brought from another cluster.
+std::set<std::string> witnesses_of_loss(const Ledger& ledger);
+// Whether the store is restored, or has two such witnesses. Any of its records may then be false.
+bool has_lost_decisions(const Ledger& ledger);
+
+// Whether this control host has only just found a store with guests in it, or found it again, so
+// that hosts have not had the time to dispute it. So soon, a host without a mark is given none, no
+// guest is restarted, no domain's move is decided and nothing is called safe.
 bool is_on_probation(const Ledger& ledger);
+
+// Throws Error::kUnknown unless the store may decide a domain's move between these hosts, or show
+// its verdict. A false one would resume, start or undefine the domain.
+void check_may_decide(const Ledger& ledger, const std::vector<std::string>& ends);
 
 }  // namespace gangway::ledger

@@ -5,6 +5,9 @@ namespace {
 
 // In Ledger::elections. Only its revision matters.
 constexpr std::string_view kHeartbeatName = "pulse";
+// An unfit coordinator writes this instead. Watches end if nothing is written, and if all the
+// control hosts' certificates have expired, none could begin another.
+constexpr std::string_view kUnfitHeartbeatName = "unfit";
 
 }  // namespace
 
@@ -47,11 +50,18 @@ Task<> Election::take_part() {
   }
 }
 
+bool Election::is_fit() {
+  const std::string reason = why_unfit();
+  if (std::exchange(logged_unfitness_, reason) != reason && !reason.empty())
+    spdlog::error("this control host cannot be the coordinator: {}", reason);
+  return reason.empty();
+}
+
 // It does not wait for the cache, which lags on a busy coordinator. The next one would be no less
 // busy.
 Task<> Election::send_heartbeat(Term term) {
   etcd::Transaction transaction;
-  transaction.writes[ledger_.elections.key(kHeartbeatName)] = "";
+  transaction.writes[ledger_.elections.key(is_fit() ? kHeartbeatName : kUnfitHeartbeatName)] = "";
   ledger_.elections.expect(transaction, Ledger::kCoordinator, static_cast<Revision>(term));
   const etcd::Outcome outcome = co_await ledger_.lineage.transact(std::move(transaction));
   if (!outcome.succeeded) co_await ledger_.cache.reach(outcome.revision);
@@ -59,6 +69,7 @@ Task<> Election::send_heartbeat(Term term) {
 
 // Returns after the next heartbeat, or after one try to take over.
 Task<> Election::stand() {
+  if (!is_fit()) co_return co_await sleep(kTimeout);
   const Table<proto::CoordinatorRecord>& elections = ledger_.elections;
   const Revision heartbeat = elections.revision(kHeartbeatName);
   etcd::Transaction transaction;

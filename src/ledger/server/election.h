@@ -19,6 +19,9 @@ class Election {
   // If set, it is asked once two heartbeats are missing. A coordinator that does not answer it
   // either is replaced without further waiting.
   std::function<Task<bool>(std::string name)> answers;
+  // Why clients cannot use this host, or nothing. Such a host does not stand, and keeps the office
+  // only until another takes it.
+  std::function<std::string()> why_unfit = [] { return std::string(); };
 
   // Waits until this host is the coordinator. The cache then holds all that any earlier
   // coordinator wrote.
@@ -40,12 +43,14 @@ class Election {
   Task<> take_part();
   Task<> send_heartbeat(Term term);
   Task<> stand();
+  bool is_fit();
   Task<bool> is_alive(Revision heartbeat);
 
   Ledger& ledger_;
   proto::CoordinatorRecord self_;
   std::optional<Time> beating_since_;
   Time last_slow_heartbeat_;
+  std::string logged_unfitness_;
 };
 
 }  // namespace gangway::ledger

@@ -51,6 +51,9 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   });
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
     if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
+    libvirt_hosts_ += int{after && after->has_libvirt()} - int{before && before->has_libvirt()};
+    if (after && after->has_libvirt() && cache.revision() == 0)
+      found_guests_at_ = lineage.opened_revision();
     const auto rack_of = [](const proto::HostRecord* host) {
       return host != nullptr ? std::vector{host->rack()} : std::vector<std::string>();
     };

@@ -20,6 +20,7 @@ constexpr std::string_view kFormerStore = "store";
 constexpr std::string_view kLatestMark = "latest";
 constexpr std::string_view kReachedByTwo = "reached";
 constexpr std::string_view kAcceptedAt = "accepted";
+constexpr std::string_view kRestoredAt = "restored";  // see etcd::kRestoredKey
 
 // A move's name in Ledger::moves, logs and reports: its id as 16 hexadecimal digits.
 std::string move_name(uint64_t id);
@@ -57,7 +58,7 @@ class Ledger {
   Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
-  // Only kFormerStore and the three keys after it: see control/requests/accepted_store.h.
+  // Only kFormerStore and the four keys after it: see control/requests/accepted_store.h.
   Table<proto::StoreMark> former{cache, "former"};
 
   const std::set<std::string>& hosts_in(std::string_view rack) const;
@@ -107,6 +108,8 @@ class Ledger {
   static constexpr std::string_view kSteady = "steady";
   static constexpr Duration kClockInterval = 30s;  // at which the coordinator stores it
 
+  // Domains have no records, so a host with libvirt stands for them.
+  bool has_guests() const { return !guests.all().empty() || libvirt_hosts_ > 0; }
   // Whether the present store had guests when this control host loaded it, whatever became of them.
   bool was_found_with_guests() const { return found_guests_at_ == lineage.opened_revision(); }
 
@@ -118,6 +121,7 @@ class Ledger {
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;
+  int libvirt_hosts_ = 0;
   Time clock_began_ = now();
 };
 

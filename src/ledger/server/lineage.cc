@@ -10,6 +10,13 @@ namespace {
 using etcd::includes;
 using etcd::kMaxPastEras;
 
+// Every write includes this key. etcd can compare a key's revision, but not the store's.
+constexpr const char* kLatestKey = "/gangway/latest";
+// A store that works is heard from every second: see WatchCache. An election of its leader is over
+// in less than this, and not even a script restores it so fast.
+constexpr Duration kSilence = 2s;
+constexpr Duration kLongSilence = 10s;  // an administrator needs longer for that
+
 // This key exists only during its era. Two stores may have written their histories at the same
 // revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
 std::string key_of_era(uint64_t era) { return fmt::format("/gangway/eras/{:016x}", era); }
@@ -35,7 +42,7 @@ etcd::Transaction era_after(const etcd::Entry& entry, uint64_t era) {
   history.set_era(era);
   transaction.expect[entry.key] = entry.revision;
   transaction.writes[entry.key] = history.SerializeAsString();
-  transaction.writes[key_of_era(era)] = "";
+  transaction.writes[key_of_era(era)] = transaction.writes[kLatestKey] = "";
   return transaction;
 }
 
@@ -66,6 +73,8 @@ Task<> Lineage::begin_era() {
       observe({entry.key, transaction.writes[entry.key].value_or(""), outcome.revision});
       own_era_ = era;
       opened_at_ = now();
+      returned_at_ = Time::min();
+      was_silent_ = false;
       opened_revision_ = outcome.revision;
       co_return;
     }
@@ -73,14 +82,44 @@ Task<> Lineage::begin_era() {
   }
 }
 
+// This era is not own_era(), so the coordinator keeps its term.
+Task<> Lineage::begin_era_after_silence() {
+  if (now() > answered_at_ + kSilence) co_await transact_guarded({});
+  const Time deadline = now() + etcd::Client::kTimeout;
+  const Semaphore::Permit permit = co_await one_new_era_.acquire();
+  while (was_silent_) {
+    if (now() > deadline) throw Error(Error::kUnknown, "the store has not answered yet");
+    const uint64_t era = random_id();
+    co_await transact_guarded(era_after(entry_, era));
+    // Its twin may have been first, and others may have begun eras since.
+    was_silent_ = history_.era() != era &&
+                  std::ranges::count(history_.past(), era, &proto::HistoryRecord::Era::id) == 0;
+  }
+}
+
 Task<etcd::Outcome> Lineage::transact(etcd::Transaction transaction) {
   co_await open();
   const uint64_t own_era = own_era_;
-  for (;;) {
+  if (!transaction.writes.empty() && (was_silent_ || now() > answered_at_ + kSilence))
+    co_await begin_era_after_silence();
+  if (own_era_ != own_era) throw replaced();
+  co_return co_await transact_guarded(std::move(transaction));
+}
+
+Task<etcd::Outcome> Lineage::transact_guarded(etcd::Transaction transaction) {
+  const uint64_t own_era = own_era_;
+  if (own_era == 0) throw replaced();
+  // Supervisors, other tools and earlier releases leave kLatestKey behind the store's revision.
+  for (std::optional<etcd::Revision> left_at;;) {
     const proto::StoreMark seen = latest();
     const etcd::Entry expected = entry_;
+    const etcd::Revision least = left_at.value_or(seen.revision());
     etcd::Transaction guarded = transaction;
     guarded.expect[expected.key] = guarded.expect[key_of_era(seen.era())] = expected.revision;
+    if (!transaction.writes.empty()) {
+      guarded.expect_at_least[kLatestKey] = least;
+      guarded.writes[kLatestKey] = "";
+    }
     etcd::Outcome outcome = co_await etcd_.transact(std::move(guarded));
     if (own_era_ != own_era) throw replaced();
 
@@ -91,13 +130,30 @@ Task<etcd::Outcome> Lineage::transact(etcd::Transaction transaction) {
       forget();
       throw replaced();
     }
-    observe(found);
+    const auto history = transaction.writes.find(expected.key);
+    const bool begins_era = history != transaction.writes.end();
+    observe(begins_era && outcome.succeeded
+                ? etcd::Entry{expected.key, history->second.value_or(""), outcome.revision}
+                : found);
     revision_ = std::max(revision_, outcome.revision);
-    if (same_era) co_return outcome;
+    if (outcome.succeeded || (begins_era && !same_era)) co_return outcome;
+    if (!transaction.writes.empty()) left_at = outcome.found[kLatestKey].revision;
+    if (same_era && left_at.value_or(least) >= least) co_return outcome;
   }
 }
 
+void Lineage::note_answer() {
+  was_silent_ |= now() > answered_at_ + kSilence;
+  returned_at_ = returned_at();
+  answered_at_ = now();
+}
+
+Time Lineage::returned_at() const {
+  return now() > answered_at_ + kLongSilence ? now() : returned_at_;
+}
+
 void Lineage::observe(const etcd::Entry& entry) {
+  note_answer();
   if (entry.key == kKey && entry.revision > entry_.revision) {
     proto::HistoryRecord history = parse(entry);
     // Other keys of the transaction that began the era may have been observed already.

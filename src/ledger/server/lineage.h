@@ -12,6 +12,10 @@ namespace gangway::ledger {
 // same revisions again. So a store's history is divided into eras with random ids. A control host
 // begins an era before its first transaction, and again when it finds that the store has lost what
 // it had seen. An era and a revision together name one moment of one history.
+//
+// No write may continue an old era in a restored store, for that would hide its age from the hosts.
+// So each write is on condition that the store has reached latest(). A control host that was behind
+// cannot tell by that, so it also begins an era whenever the store has been silent.
 class Lineage {
  public:
   static constexpr std::string_view kKey = etcd::kHistoryKey;
@@ -20,7 +24,7 @@ class Lineage {
 
   // Begins this process's era, unless it has one. Throws Error::kUnknown if the store is silent.
   Task<> open();
-  // As etcd::Client::transact(), with two more expected keys. Also throws Error::kUnknown, after
+  // As etcd::Client::transact(), with three more keys. Also throws Error::kUnknown, after
   // calling `on_replaced`, if the store no longer includes latest().
   Task<etcd::Outcome> transact(etcd::Transaction transaction);
   // Takes note of a key that was read or watched. The caller skips no change to kKey. Throws like
@@ -32,6 +36,9 @@ class Lineage {
   // When that era began, by the clock and by the store.
   Time opened_at() const { return opened_at_; }
   etcd::Revision opened_revision() const { return opened_revision_; }
+  // When the store last answered after a silence in which somebody could have restored it. It is
+  // the present while such a silence lasts.
+  Time returned_at() const;
   proto::StoreMark latest() const;  // that this process has seen
   bool has_seen(const proto::StoreMark& mark) const;
 
@@ -39,6 +46,9 @@ class Lineage {
 
  private:
   Task<> begin_era();
+  Task<> begin_era_after_silence();
+  Task<etcd::Outcome> transact_guarded(etcd::Transaction transaction);
+  void note_answer();
   void forget();
 
   etcd::Client& etcd_;
@@ -50,6 +60,10 @@ class Lineage {
   etcd::Revision opened_revision_ = 0;
   bool opening_ = false;
   CondVar opened_;
+  Time answered_at_ = now();
+  Time returned_at_ = Time::min();
+  bool was_silent_ = false;  // since this process last began an era
+  Semaphore one_new_era_;
 };
 
 }  // namespace gangway::ledger

@@ -52,6 +52,10 @@ etcd::Outcome Store::apply(const etcd::Transaction& transaction) {
     outcome.found[key] = entries.contains(key) ? served(entries[key]) : etcd::Entry{key};
     outcome.succeeded &= outcome.found[key].revision == expected;
   }
+  for (const auto& [key, least] : transaction.expect_at_least) {
+    outcome.found[key] = entries.contains(key) ? served(entries[key]) : etcd::Entry{key};
+    outcome.succeeded &= outcome.found[key].revision >= least;
+  }
   if (!outcome.succeeded) return outcome;
   for (const auto& [key, value] : transaction.writes) {
     if (!value && !entries.contains(key)) continue;
@@ -159,6 +163,7 @@ Task<> Client::watch(Revision after, Duration silence,
 Task<nlohmann::json> Client::call(std::string, std::string, Duration) {
   co_return nlohmann::json::object();
 }
+bool Client::is_revoked(const std::string&) const { return false; }
 Task<std::vector<Client::MemberHealth>> Client::health() { co_return std::vector<MemberHealth>(); }
 Task<std::vector<Client::MemberHealth>> Client::roll_call() { return health(); }
 

@@ -141,6 +141,8 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
   const auto check_certificate = [&] {
     if (credentials_.is_revoked(caller))
       throw Error(Error::kDenied, "{}'s certificate was revoked", caller.name);
+    if (caller.expiry_unix_seconds < unix_ms() / 1000)
+      throw Error(Error::kDenied, "{}'s certificate has expired", caller.name);
   };
   const Pace before_part = [&](uint64_t bytes) -> Task<> {
     if (pace_) co_await pace_(bytes);

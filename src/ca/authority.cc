@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/names.h"
+#include "net/revocation_lists.h"
 
 namespace gangway::ca {
 namespace {
@@ -123,7 +124,7 @@ void sign(X509* certificate, const X509* issuer, EVP_PKEY* key) {
           X509_sign(certificate, key, EVP_sha256()));
 }
 
-void publish(X509_CRL* list, const X509* issuer, EVP_PKEY* key, const Path& path) {
+void sign(X509_CRL* list, const X509* issuer, EVP_PKEY* key) {
   const auto since = own(X509_gmtime_adj(nullptr, -kClockSlackSeconds), ASN1_TIME_free);
   // It lasts as long as the authority: a list that expired would cut every host off at once.
   require(X509_CRL_set_version(list, X509_CRL_VERSION_2) &&
@@ -131,7 +132,12 @@ void publish(X509_CRL* list, const X509* issuer, EVP_PKEY* key, const Path& path
           X509_CRL_set1_lastUpdate(list, since.get()) &&
           X509_CRL_set1_nextUpdate(list, X509_get0_notAfter(issuer)) && X509_CRL_sort(list) &&
           X509_CRL_sign(list, key, EVP_sha256()));
-  replace_file(path, to_pem(PEM_write_bio_X509_CRL, list), 0644);
+}
+
+void publish(const net::RevocationLists& lists, const Path& path) {
+  std::string text;
+  for (const auto& list : lists) text += to_pem(PEM_write_bio_X509_CRL, list.get());
+  replace_file(path, text, 0644);
 }
 
 std::string alternative_names(const std::vector<std::string>& addresses) {
@@ -215,8 +221,9 @@ Authority Authority::create(const Path& directory) {
   std::filesystem::create_directories(directory);
   const Signer root = make_signer(directory, "ca", nullptr);
   make_signer(directory, "control-ca", &root);
-  publish(own(X509_CRL_new(), X509_CRL_free).get(), root.certificate.get(), root.key.get(),
-          directory / "revoked.pem");
+  const auto list = own(X509_CRL_new(), X509_CRL_free);
+  sign(list.get(), root.certificate.get(), root.key.get());
+  publish({list}, directory / "revoked.pem");
   replace_file(directory / "issued.txt", "", 0644);
   return Authority(directory);
 }
@@ -280,7 +287,9 @@ size_t Authority::revoke(const std::string& name, Which which) const {
   std::vector<uint64_t> serials = serials_of(name);
   if (which == Which::kSuperseded) drop_current(serials, directory_ / "roles.txt");
 
-  const auto list = read_pem(revocation_list(), PEM_read_bio_X509_CRL, X509_CRL_free);
+  // Another authority's list may have been appended, and its revocations must last.
+  const net::RevocationLists lists = net::read_revocation_lists(revocation_list());
+  const auto& list = lists.front();
   const auto today = own(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
   size_t added = 0;
   for (const uint64_t serial : serials) {
@@ -293,7 +302,8 @@ size_t Authority::revoke(const std::string& name, Which which) const {
             X509_CRL_add0_revoked(list.get(), entry));
     ++added;
   }
-  publish(list.get(), root_.certificate.get(), root_.key.get(), revocation_list());
+  sign(list.get(), root_.certificate.get(), root_.key.get());
+  publish(lists, revocation_list());
   return added;
 }
 

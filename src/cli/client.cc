@@ -20,6 +20,7 @@ constexpr Duration kQuietDelay = 3s;  // an election takes less, and is not wort
 constexpr Duration kLongReply = 1min;
 constexpr Duration kKeepAlive = 3s;
 constexpr Duration kDeadAfter = 20s;
+constexpr Duration kStoppedAfter = 10s;  // by then another host is the coordinator
 
 // Why one control host gave no answer.
 struct Miss {
@@ -42,6 +43,15 @@ void notice_a_dead_host(int socket) {
   set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAlive / 1s);
   set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAlive / 1s);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadAfter / 1ms);
+}
+
+// The kernel also answers for a daemon that is stopped. Only the daemon can make a handshake.
+Task<bool> is_stopped(net::Credentials& credentials, std::string address) {
+  net::HttpsStream probe(asio::ip::tcp::socket(loop()), credentials);
+  const Time deadline = now() + kStoppedAfter;
+  probe.allow(kStoppedAfter);
+  const auto error = co_await try_await(probe.connect(std::move(address)));
+  co_return error.has_value() && now() >= deadline;
 }
 
 }  // namespace
@@ -101,7 +111,14 @@ Task<> Client::persist(Exchange& exchange) {
     try {
       if (!stream_) co_await connect(tries <= addresses_.size() ? 1s : 4s);
       is_connected = true;
-      co_await ask(exchange);
+      const auto give_up_if_stopped = [&, first = now() + kDeadAfter]() -> Task<Duration> {
+        // A download may fill the uplink, and times out by itself.
+        if (now() >= first && exchange.file == nullptr &&
+            co_await is_stopped(*credentials_, addresses_[current_]))
+          stream_->tls.next_layer().close();
+        co_return kDeadAfter;
+      };
+      co_await with_periodic(ask(exchange), give_up_if_stopped);
       if (exchange.status == http::status::ok) co_return;
       if (exchange.error().kind() != Error::kUnknown) throw exchange.error();
       miss = {exchange.error().what()};

@@ -26,13 +26,18 @@ Task<size_t> count_silent(net::Network& network, const ledger::Ledger& ledger, N
   co_return silent;
 }
 
+// That host does not know it, unless its own list was renewed too.
+Task<bool> is_revoked(etcd::Client& etcd, std::string control_host) {
+  if (etcd.is_revoked(control_host)) co_await etcd.health();  // it may have a new certificate
+  co_return etcd.is_revoked(control_host);
+}
+
 Task<> consider_taking_over(net::Network& network, Records& records, ledger::Election& election) {
   const ledger::Ledger& ledger = records.ledger;
-  // Its own list of revocations may lack it.
-  if (const auto* holder = election.coordinator();
-      holder && ledger.etcd.is_revoked(holder->name())) {
-    spdlog::warn("the certificate of the coordinator, {}, is revoked", holder->name());
-    const ledger::Term term{ledger.elections.revision(ledger::Ledger::kCoordinator)};
+  const ledger::Term term{ledger.elections.revision(ledger::Ledger::kCoordinator)};
+  if (election.coordinator() != nullptr &&
+      co_await is_revoked(ledger.etcd, election.coordinator()->name())) {
+    spdlog::warn("the coordinator's certificate is revoked");
     co_return co_await election.take_over(term, {});
   }
   const auto [silence, revision] = value_at(records.unreachable_racks.all(), kUnreachableRacks);
@@ -222,7 +227,9 @@ Task<> Coordinator::run() {
   spawn("publishing this host's settings", publish_settings());
   const OtherControls others = [this] {
     std::map<std::string, std::string> addresses;
-    for (const auto& [name, member] : own_settings_.store_members) addresses[name] = "";
+    if (!own_settings_.member_address.empty()) {  // an external store's members have any names
+      for (const auto& [name, member] : own_settings_.store_members) addresses[name] = "";
+    }
     for (const auto& [name, settings] : all_settings()) addresses[name] = settings.address();
     addresses.erase(network_.identity().name);
     return addresses;

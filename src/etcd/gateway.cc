@@ -61,6 +61,7 @@ Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
   link->allow(deadline - now());
   const auto error = co_await try_await(link->connect(address_));
   is_revoked_ = link->was_peer_revoked();
+  last_peer_ = link->peer;
   if (is_revoked_) throw Error(Error::kDenied, "its certificate is revoked");
   if (error) throw Error(*error);
   const net::Identity& peer = link->peer;

@@ -37,9 +37,8 @@ class Gateway {
 
   const std::string& name() const { return name_; }
   const std::string& address() const { return address_; }
-  bool is_revoked() const {
-    return is_revoked_;
-  }  // its certificate was, at the last attempt to connect
+  // Whether the certificate is revoked that it showed at the last attempt to connect.
+  bool is_revoked() const { return is_revoked_ || credentials_.is_revoked(last_peer_); }
 
  private:
   using Link = net::HttpsStream;
@@ -52,6 +51,7 @@ class Gateway {
   const std::string name_;
   const std::string address_;
   bool is_revoked_ = false;
+  net::Identity last_peer_;
   Semaphore links_{kMaxLinks};
   struct Idle {
     std::unique_ptr<Link> link;

@@ -7,31 +7,62 @@
 
 #include "base/async.h"
 #include "net/gcm_provider.h"
+#include "net/revocation_lists.h"
 
 namespace gangway::net {
 namespace {
 
 std::string subject_field(const X509* certificate, int field) {
-  char text[256] = "";
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field, text, sizeof text);
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const X509_NAME_ENTRY* entry =
+      X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, field, -1));
+  unsigned char* utf8 = nullptr;
+  const int size =
+      entry != nullptr ? ASN1_STRING_to_UTF8(&utf8, X509_NAME_ENTRY_get_data(entry)) : 0;
+  std::string text(as_text({utf8, size_t(std::max(size, 0))}));
+  OPENSSL_free(utf8);
   return text;
+}
+
+std::string bytes_of(const X509_NAME* name) {
+  const unsigned char* bytes = nullptr;
+  size_t size = 0;
+  X509_NAME_get0_der(name, &bytes, &size);
+  return std::string(as_text({bytes, size}));
 }
 
 std::string serial_in(const ASN1_INTEGER* number) {
   return std::string(as_text({ASN1_STRING_get0_data(number), size_t(ASN1_STRING_length(number))}));
 }
 
-Identity identity_in(const X509* certificate) {
+// Fills in what may end a certificate's validity. `chain` leads from it to the root, or is null.
+Identity validity_of(const X509* certificate, const STACK_OF(X509) * chain) {
+  Identity identity{.serial = serial_in(X509_get0_serialNumber(certificate))};
+  for (int i = 1; i + 1 < sk_X509_num(chain); ++i) {
+    const X509* above = sk_X509_value(chain, i);
+    identity.intermediates.emplace_back(bytes_of(X509_get_issuer_name(above)),
+                                        serial_in(X509_get0_serialNumber(above)));
+  }
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
+  identity.expiry_unix_seconds = timegm(&expiry);
+  return identity;
+}
+
+Identity identity_in(const X509* certificate, const STACK_OF(X509) * chain = nullptr) {
   using enum Identity::Role;
   if (certificate == nullptr) throw Error(Error::kDenied, "the peer showed no certificate");
-  const std::string name = subject_field(certificate, NID_commonName);
+  Identity identity = validity_of(certificate, chain);
+  identity.name = subject_field(certificate, NID_commonName);
   const std::string role = subject_field(certificate, NID_organizationalUnitName);
   for (const Identity::Role known : {kHost, kControl, kAdmin, kViewer}) {
     if (role != name_of(known)) continue;
-    return {name, known, known == kHost ? subject_field(certificate, NID_localityName) : "",
-            serial_in(X509_get0_serialNumber(certificate))};
+    identity.role = known;
+    if (known == kHost) identity.rack = subject_field(certificate, NID_localityName);
+    return identity;
   }
-  throw Error(Error::kDenied, "the certificate of \"{}\" names no role; see gangway certs", name);
+  throw Error(Error::kDenied, "the certificate of \"{}\" names no role; see gangway certs",
+              identity.name);
 }
 
 std::string stamp_of(std::initializer_list<Path> files) {
@@ -45,36 +76,41 @@ std::string stamp_of(std::initializer_list<Path> files) {
   return stamp;
 }
 
-// The file is trusted as the configuration is, so its signature is not checked. It may hold the
-// lists of several authorities.
-std::set<std::string> load_revoked(const Path& file) {
-  std::set<std::string> serials;
-  if (file.empty()) return serials;
-  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(file.c_str(), "r"), BIO_free);
-  size_t lists = 0;
-  while (X509_CRL* list =
-             input ? PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr) : nullptr) {
-    const auto* entries = X509_CRL_get_REVOKED(list);
+Revocations load_revoked(const Path& file) {
+  Revocations revoked;
+  if (file.empty()) return revoked;
+  for (const auto& list : read_revocation_lists(file)) {
+    std::set<std::string>& serials = revoked[bytes_of(X509_CRL_get_issuer(list.get()))];
+    const auto* entries = X509_CRL_get_REVOKED(list.get());
     for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
       serials.insert(serial_in(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i))));
     }
-    X509_CRL_free(list);
-    ++lists;
   }
-  const std::string ending = tls_error();
-  if (lists == 0) throw Error(Error::kInvalid, "loading {}: {}", file.string(), ending);
-  return serials;
+  return revoked;
+}
+
+// Any list can revoke a holder, since the root's also serves for control hosts. An intermediate
+// stands for many, so a number that is the same by chance must not revoke it.
+bool includes(const Revocations& revoked, const Identity& holder) {
+  return std::ranges::any_of(revoked, [&](const auto& list) {
+    const auto is_listed = [&](const auto& above) {
+      return above.first == list.first && list.second.contains(above.second);
+    };
+    return list.second.contains(holder.serial) ||
+           std::ranges::any_of(holder.intermediates, is_listed);
+  });
 }
 
 int verify_unrevoked(X509_STORE_CTX* chain, void* revoked) {
   if (X509_verify_cert(chain) != 1) return 0;
-  const std::string serial = serial_in(X509_get0_serialNumber(X509_STORE_CTX_get0_cert(chain)));
-  if (!static_cast<const std::set<std::string>*>(revoked)->contains(serial)) return 1;
+  const Identity holder =
+      validity_of(X509_STORE_CTX_get0_cert(chain), X509_STORE_CTX_get0_chain(chain));
+  if (!includes(*static_cast<const Revocations*>(revoked), holder)) return 1;
   X509_STORE_CTX_set_error(chain, X509_V_ERR_CERT_REVOKED);
   return 0;
 }
 
-std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, std::set<std::string>* revoked) {
+std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, Revocations* revoked) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, prefer_fast_gcm(), TLS_method()),
                                  SSL_CTX_free);
   SSL_CTX* context = owner.get();
@@ -109,7 +145,7 @@ Credentials::Credentials(TlsFiles files)
     : files_(std::move(files)),
       context_stamps_{stamp_of({files_.authority, files_.certificate, files_.key})},
       revoked_stamps_{stamp_of({files_.revoked})},
-      revoked_(std::make_unique<std::set<std::string>>(load_revoked(files_.revoked))),
+      revoked_(std::make_unique<Revocations>(load_revoked(files_.revoked))),
       context_(load_context(files_, revoked_.get())),
       identity_(identity_in(SSL_CTX_get0_certificate(context_.get()))) {}
 
@@ -120,13 +156,12 @@ SSL_CTX* Credentials::context() {
 
 bool Credentials::is_revoked(const Identity& peer) {
   follow_files();
-  return revoked_->contains(peer.serial);
+  return includes(*revoked_, peer);
 }
 
 int64_t Credentials::expiry_unix_seconds() {
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context())), &expiry);
-  return timegm(&expiry);
+  follow_files();
+  return identity_.expiry_unix_seconds;
 }
 
 void Credentials::follow_files() {
@@ -146,8 +181,19 @@ void Credentials::follow_files() {
     }
   };
   follow(revoked_stamps_, {files_.revoked}, [&] {
-    *revoked_ = load_revoked(files_.revoked);
-    spdlog::info("{} certificates are revoked now", revoked_->size());
+    Revocations loaded = load_revoked(files_.revoked);
+    const size_t lists = loaded.size();
+    loaded.merge(*revoked_);  // only an authority's own list takes its revocations back
+    if (loaded.size() > lists) {
+      spdlog::warn(
+          "{} has lost an authority's list, which counts until this daemon restarts; put it back "
+          "if that authority is still trusted",
+          files_.revoked.string());
+    }
+    *revoked_ = std::move(loaded);
+    size_t count = 0;
+    for (const auto& [issuer, serials] : *revoked_) count += serials.size();
+    spdlog::info("{} certificates are revoked now", count);
   });
   follow(context_stamps_, {files_.authority, files_.certificate, files_.key}, [&] {
     auto context = load_context(files_, revoked_.get());
@@ -159,6 +205,7 @@ void Credentials::follow_files() {
     }
     context_ = std::move(context);
     identity_.serial = holder.serial;
+    identity_.expiry_unix_seconds = holder.expiry_unix_seconds;
     spdlog::info("loaded the new {}", files_.certificate.string());
   });
 }

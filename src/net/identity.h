@@ -2,9 +2,11 @@
 
 #include <openssl/types.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "base/units.h"
@@ -18,6 +20,9 @@ struct Identity {
   Role role = Role::kViewer;
   std::string rack;
   std::string serial;  // the certificate's, by which it can be revoked
+  // The intermediates above it, each as its own issuer's name and its serial number.
+  std::vector<std::pair<std::string, std::string>> intermediates;
+  int64_t expiry_unix_seconds = INT64_MAX;
 };
 
 std::string_view name_of(Identity::Role role);
@@ -28,6 +33,9 @@ struct TlsFiles {
   Path key;
   Path revoked;  // optional: a certificate revocation list
 };
+
+using Revocations =
+    std::map<std::string, std::set<std::string>>;  // serial numbers, by the list's issuer
 
 // This party's TLS 1.3 settings, for both ends of a connection. A peer must show a certificate
 // from the authority, and not a revoked one. Loop only.
@@ -55,7 +63,7 @@ class Credentials {
   };
   Followed context_stamps_;
   Followed revoked_stamps_;
-  std::unique_ptr<std::set<std::string>> revoked_;  // serial numbers; contexts point to it
+  std::unique_ptr<Revocations> revoked_;  // contexts point to it
   std::shared_ptr<SSL_CTX> context_;
   Identity identity_;
 };

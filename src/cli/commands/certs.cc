@@ -71,8 +71,9 @@ void revoke(const Invocation& invocation, const Options& options) {
   }
   invocation.show(
       {{"revoked", count}, {"list", authority.revocation_list()}},
-      fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.", count,
-                  authority.revocation_list().string()));
+      fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.\n"
+                  "If hosts trust a second authority, append its list to that copy.",
+                  count, authority.revocation_list().string()));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "etcd/supervisor/database.h"
+#include "etcd/supervisor/issuer.h"
 #include "etcd/supervisor/revocations.h"
 #include "net/network.h"
 
@@ -148,23 +149,13 @@ void Member::follow_revocations() const {
   show_as_one_list(settings_.tls.revoked, merged_list_, files_.path() / kRevoked);
 }
 
-// etcd admits every certificate that its authority signed, so it is given the one that signs
-// control hosts' alone, which follows the host's own in its file.
+// etcd admits every certificate that its authority signed, so it is given only the one that signs
+// control hosts'. The host's file may also have those above it, which sign the other roles.
 Path Member::trusted_authority() const {
-  const std::string chain = read_file(settings_.tls.certificate);
-  constexpr std::string_view kBegin = "-----BEGIN CERTIFICATE-----";
-  const size_t issuer = chain.find(kBegin, chain.find(kBegin) + 1);
-  if (issuer == std::string::npos) {
-    throw Error(Error::kInvalid,
-                "{} is not a control host's certificate with its issuer; see gangway certs issue "
-                "--role control",
-                settings_.tls.certificate.string());
-  }
+  const std::string issuer = issuer_in(settings_.tls.certificate);
   // Not written again without need, since the supervisor must answer on a full disk too.
   Path path = files_.path() / "authority.pem";
-  if (!std::filesystem::exists(path) || read_file(path) != chain.substr(issuer)) {
-    replace_file(path, chain.substr(issuer));
-  }
+  if (!std::filesystem::exists(path) || read_file(path) != issuer) replace_file(path, issuer);
   return path;
 }
 

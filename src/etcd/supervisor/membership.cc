@@ -1,4 +1,6 @@
 #include "etcd/supervisor/membership.h"
+#include "base/bytes.h"
+#include "etcd/eras.h"
 
 #include <spdlog/spdlog.h>
 
@@ -251,15 +253,19 @@ Task<> Membership::finish_rejoin() {
 }
 
 Task<> Membership::note_restore(uint32_t backup) {
-  const std::string key(kRestoredKey);
+  const std::string key(kRestoredKey), history(kHistoryKey);
   proto::StoreMark note;
   note.set_store(backup);
   const std::string value = note.SerializeAsString();
-  for (Revision revision = 0;;) {
-    Outcome outcome =
-        co_await own_.transact({.expect = {{key, revision}}, .writes = {{key, value}}});
-    if (outcome.succeeded || outcome.found[key].value == value) co_return;
-    revision = outcome.found[key].revision;
+  std::map<std::string, Entry> found{{history, {history}}};
+  while (found[key].revision == 0 || found[key].value != value) {
+    // In the backup's era, this write could reach a host's mark.
+    Transaction transaction = era_after(found[history], random_id());
+    transaction.expect[key] = found[key].revision;
+    transaction.writes[key] = value;
+    Outcome outcome = co_await own_.transact(std::move(transaction));
+    if (outcome.succeeded) co_return;
+    found = std::move(outcome.found);
   }
 }
 

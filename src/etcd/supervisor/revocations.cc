@@ -1,11 +1,11 @@
 #include "etcd/supervisor/revocations.h"
 
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <unistd.h>
 
 #include "base/error.h"
 #include "net/identity.h"
+#include "net/revocation_lists.h"
 
 namespace gangway::etcd {
 namespace {
@@ -13,20 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
-using List = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
 
-std::vector<List> lists_in(const Path& file) {
-  const Bio input(BIO_new_file(file.c_str(), "r"), BIO_free);
-  std::vector<List> lists;
-  while (X509_CRL* list =
-             input ? PEM_read_bio_X509_CRL(input.get(), nullptr, nullptr, nullptr) : nullptr) {
-    lists.emplace_back(list, X509_CRL_free);
-  }
-  ERR_clear_error();  // the end of the file is one
-  return lists;
-}
-
-std::string merged(std::vector<List> lists, const Path& file) {
+std::string merged(net::RevocationLists lists, const Path& file) {
   const auto require = [&](bool worked) {
     if (!worked) throw Error(Error::kFailed, "merging {}: {}", file.string(), net::tls_error());
   };
@@ -58,12 +46,12 @@ void overwrite(const File& file, const std::string& text) {
 }  // namespace
 
 void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
-  std::vector<List> found = lists_in(lists);
+  net::RevocationLists found = net::read_revocation_lists(lists);
   const Path target = found.size() > 1
                           ? Path(fmt::format("/proc/self/fd/{}", kMergedListDescriptor))
                           : fs::absolute(lists);
   // A single list is copied too, in case the link cannot be changed back.
-  if (!found.empty()) overwrite(memory, merged(std::move(found), lists));
+  overwrite(memory, merged(std::move(found), lists));
   std::error_code no_link;
   if (fs::read_symlink(shown, no_link) == target) return;
   const Path draft = shown.string() + ".link";

@@ -3,48 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "etcd/eras.h"
 
 namespace gangway::ledger {
 namespace {
 
+using etcd::era_after;
 using etcd::includes;
-using etcd::kMaxPastEras;
+using etcd::key_of_era;
+using etcd::kLatestKey;
+using etcd::parse_history;
 
-// Every write includes this key. etcd can compare a key's revision, but not the store's.
-constexpr const char* kLatestKey = "/gangway/latest";
 // A store that works is heard from every second: see WatchCache. An election of its leader is over
 // in less than this, and not even a script restores it so fast.
 constexpr Duration kSilence = 2s;
 constexpr Duration kLongSilence = 10s;  // an administrator needs longer for that
-
-// This key exists only during its era. Two stores may have written their histories at the same
-// revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
-std::string key_of_era(uint64_t era) { return fmt::format("/gangway/eras/{:016x}", era); }
-
-proto::HistoryRecord parse(const etcd::Entry& entry) {
-  proto::HistoryRecord history;
-  if (history.ParseFromString(entry.value)) return history;
-  throw Error(Error::kCorrupt, "the store's record {} is unreadable", Lineage::kKey);
-}
-
-etcd::Transaction era_after(const etcd::Entry& entry, uint64_t era) {
-  proto::HistoryRecord history = parse(entry);
-  etcd::Transaction transaction;
-  if (entry.revision == 0) {
-    history.set_store(random_id());
-  } else {
-    if (history.past_size() == kMaxPastEras) history.mutable_past()->DeleteSubrange(0, 1);
-    proto::HistoryRecord::Era& ended = *history.add_past();
-    ended.set_id(history.era());
-    ended.set_began(entry.revision);
-    transaction.writes[key_of_era(history.era())] = std::nullopt;
-  }
-  history.set_era(era);
-  transaction.expect[entry.key] = entry.revision;
-  transaction.writes[entry.key] = history.SerializeAsString();
-  transaction.writes[key_of_era(era)] = transaction.writes[kLatestKey] = "";
-  return transaction;
-}
 
 Error replaced() { return {Error::kUnknown, "the store was replaced during the request"}; }
 
@@ -126,7 +99,7 @@ Task<etcd::Outcome> Lineage::transact_guarded(etcd::Transaction transaction) {
     const etcd::Entry& found = outcome.succeeded ? expected : outcome.found[expected.key];
     const bool same_era = found.value == expected.value;
     if (outcome.revision < seen.revision() ||
-        (!same_era && !includes(parse(found), found.revision, seen))) {
+        (!same_era && !includes(parse_history(found), found.revision, seen))) {
       forget();
       throw replaced();
     }
@@ -155,7 +128,7 @@ Time Lineage::returned_at() const {
 void Lineage::observe(const etcd::Entry& entry) {
   note_answer();
   if (entry.key == kKey && entry.revision > entry_.revision) {
-    proto::HistoryRecord history = parse(entry);
+    proto::HistoryRecord history = parse_history(entry);
     // Other keys of the transaction that began the era may have been observed already.
     proto::StoreMark seen = latest();
     seen.set_revision(std::min(revision_, entry.revision - 1));

@@ -57,6 +57,21 @@ TEST_F(Seal, NeedsNoDirectoryOfAServiceThatHasNotRunInThisBoot) {
   EXPECT_TRUE(run_supervisor(by_hand_));
 }
 
+TEST(TrustedAuthority, IsOnlyTheIssuerOfControlHostsInAWholeChain) {
+  const Scratch scratch;
+  const net::TlsFiles tls =
+      ca::Authority::create(scratch / "certs").issue({"c0", Role::kControl}, {"127.0.0.1"});
+  const std::string issuer = read_file(scratch / "certs/control-ca.pem");
+  const std::string above = read_file(tls.authority), chain = read_file(tls.certificate);
+  const std::string own = chain.substr(0, chain.size() - issuer.size());
+  for (const std::string& whole : {own + issuer + above, own + above + issuer}) {
+    replace_file(tls.certificate, whole);
+    const SupervisorSettings settings{.data_dir = scratch / "disk", .tls = tls};
+    const Member member(settings, {});
+    EXPECT_EQ(read_file(scratch / "disk/store/authority.pem"), issuer);
+  }
+}
+
 // The release before this one wrote no seal.
 TEST(Supervisor, AnUpgradeWithAMemberDownLosesNothingOnceThatIsAbandoned) {
   StoreCluster cluster(3);

@@ -1,5 +1,6 @@
 #include "net/connection.h"
 
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
 #include "net/resolve.h"
@@ -93,6 +94,29 @@ class Connections : public testing::Test {
   std::vector<uint64_t> heard_;
   std::optional<TlsStream> mute_;
 };
+
+TEST_F(Connections, TheKernelProbesBothEndsWithinMinutes) {
+  const ConnectionPtr connection = dial(client_);
+  const uint16_t port = parse_address(server_.address()).port();
+  int probed = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int socket = std::stoi(entry.path().filename());
+    const auto option = [&](int level, int name) {
+      int value = 0;
+      socklen_t size = sizeof value;
+      getsockopt(socket, level, name, &value, &size);
+      return value;
+    };
+    const auto has_port = [&](auto get_name) {
+      asio::ip::tcp::endpoint end;
+      socklen_t size = end.capacity();
+      return get_name(socket, end.data(), &size) == 0 && end.port() == port;
+    };
+    probed += (has_port(getsockname) || has_port(getpeername)) &&
+              option(SOL_SOCKET, SO_KEEPALIVE) != 0 && option(IPPROTO_TCP, TCP_KEEPIDLE) <= 240;
+  }
+  EXPECT_EQ(probed, 2);
+}
 
 TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
   const ConnectionPtr connection = dial(client_);

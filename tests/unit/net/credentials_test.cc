@@ -45,7 +45,8 @@ class CredentialsTest : public testing::Test {
 
 TEST_F(CredentialsTest, PeersLearnNameRoleAndRack) {
   EXPECT_THAT(*shake_hands(host_, control_),
-              testing::FieldsAre("h1", Role::kHost, "r1", testing::_));
+              testing::FieldsAre("h1", Role::kHost, "r1", testing::_, testing::IsEmpty(),
+                                 host_.expiry_unix_seconds()));
   EXPECT_EQ(shake_hands(control_, host_)->role, Role::kControl);
 }
 
@@ -76,6 +77,23 @@ TEST_F(CredentialsTest, RevocationReachesOldAndNewConnectionsOfEitherSigner) {
   EXPECT_FALSE(shake_hands(host_, other));
   EXPECT_FALSE(shake_hands(other, control_));
   EXPECT_TRUE(shake_hands(other, other));
+}
+
+TEST_F(CredentialsTest, ARevocationKeepsThoseOfAnAppendedAuthority) {
+  const ca::Authority next = ca::Authority::create(scratch_ / "next");
+  const Credentials leaver(next.issue({"eve", Role::kAdmin}));
+  next.revoke("eve");
+  const std::string both =
+      read_file(authority_.revocation_list()) + read_file(next.revocation_list());
+  scratch_.write("pki/revoked.pem", both);
+  authority_.revoke("c1");
+  Credentials host(host_.files());
+  EXPECT_TRUE(host.is_revoked(control_.identity()));
+  EXPECT_TRUE(host.is_revoked(leaver.identity()));
+
+  scratch_.write("pki/revoked.pem", both.substr(0, both.size() - 40));
+  EXPECT_THROW(Credentials{host_.files()}, Error);
+  EXPECT_THROW(authority_.revoke("c1"), Error);
 }
 
 TEST_F(CredentialsTest, RotationNeedsNoRestart) {

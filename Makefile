@@ -102,9 +102,9 @@ end-to-end-large: test-programs
 known-issues: test-programs kvm-host
 	$(PYTEST) -n $(SMALL_LABS) -m 'known_issue and not slow' -rX
 
-# Upgrades clusters of the releases with protocols 5 and 6, which it builds from git's history.
+# Upgrades clusters of the releases with protocols 5, 6 and 7, which it builds from git's history.
 # With STORED=tests/upgrade it renews the files from which tests/e2e/test_upgrade.py starts.
-OLD_BINS = $(foreach commit,3253054 872b4a4a,$(BUILD)/releases/$(commit)/build/bin)
+OLD_BINS = $(foreach commit,3253054 872b4a4a 67402373,$(BUILD)/releases/$(commit)/build/bin)
 $(BUILD)/releases/%/build/bin/gangwayd: | configure
 	tests/upgrade/build-release $* $(BUILD)/releases/$*
 test-upgrade: END_TO_END := tests/e2e/upgrade_live.py tests/e2e/upgrade_orders.py

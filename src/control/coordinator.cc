@@ -193,6 +193,25 @@ std::vector<std::string> Coordinator::differing_settings() const {
   return differing;
 }
 
+Task<Names> Coordinator::revoked_outside_the_store() {
+  Names revoked;
+  if (!own_settings_.member_address.empty()) co_return revoked;
+  TaskGroup dials;
+  for (const auto& each : all_settings()) {
+    if (each.first == network_.identity().name) continue;
+    dials.start([&, each]() -> Task<> {
+      net::ConnectionPtr connection;
+      const auto error = co_await try_await(
+          network_.dial(each.first, each.second.address(), kHandshakeWait), connection);
+      if (!error) co_return connection->close("it has answered");
+      if (std::string_view(error->what()).ends_with("certificate revoked"))
+        revoked.insert(each.first);
+    });
+  }
+  co_await dials.join();
+  co_return revoked;
+}
+
 // Again and again, since the store may be replaced.
 Task<> Coordinator::publish_settings() {
   const std::string& self = network_.identity().name;

@@ -40,6 +40,9 @@ class Coordinator {
   Records& records() { return records_; }
   // Says which of the control hosts' settings differ. The safest is in force meanwhile.
   std::vector<std::string> differing_settings() const;
+  // The control hosts that answer with a revoked certificate, if the store is external. Otherwise
+  // its members show that.
+  Task<Names> revoked_outside_the_store();
 
  private:
   Task<> publish_settings();

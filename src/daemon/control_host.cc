@@ -66,10 +66,19 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
 }
 
 Task<> remove_from_store(const Config& config, const ControlHostConfig& host, std::string name) {
-  static etcd::Removal removal(supervisor_settings(config, host));  // its calls outlive an Error
-  co_await removal.remove(name);
+  // These are static, since their calls outlive an Error.
+  static net::Credentials credentials(config.tls);
+  static etcd::Client etcd(credentials, host.members);
+  bool was_member = false;
+  if (!host.external_store) {
+    static etcd::Removal removal(supervisor_settings(config, host));
+    was_member = co_await removal.remove(name);
+  }
   // Or its rack would go on keeping a reserve for it: see control::Records::settings.
-  co_await removal.etcd().transact({.writes = {{"/gangway/settings/" + name, std::nullopt}}}, 1min);
+  const std::string key = "/gangway/settings/" + name;
+  const bool is_unknown = (co_await etcd.transact({.expect = {{key, 0}}}, 1min)).succeeded;
+  if (is_unknown && !was_member) throw Error(Error::kInvalid, "the store has no member {}", name);
+  co_await etcd.transact({.writes = {{key, std::nullopt}}}, 1min);
   fmt::print("Removed {} from the store.\n", name);
   std::fflush(stdout);
   std::_Exit(0);

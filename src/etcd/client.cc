@@ -30,6 +30,7 @@ constexpr Duration kPageTimeout = 20s;
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
 constexpr std::string_view kFirstKey = "AA==";
 constexpr std::string_view kTilde = "fg==";
+constexpr std::string_view kAfterTilde = "fw==";
 
 // Removing a key that never exists sends a transaction through the log without making a revision.
 constexpr std::string_view kNoKey = "/gangway/nothing";
@@ -121,6 +122,18 @@ Task<> read_range(std::function<Task<Page>(std::string request)> ask, Json reque
 Json range_of(std::string_view first, std::string_view end, int limit, Revision revision) {
   return {
       {"key", first}, {"range_end", end}, {"limit", limit}, {"revision", std::to_string(revision)}};
+}
+
+// A damaged key may lie past the range that is loaded, and hides its record. With it, the page
+// counts as damaged, even if another member has the same damage.
+Task<Page> read_page_and_strays(Gateway& member, std::string request, Revision revision,
+                                Time deadline, Gateway::Pace pace) {
+  Page page = co_await read_page(member, std::move(request), deadline, pace);
+  const Page strays = co_await read_page(
+      member, range_of(kAfterTilde, kFirstKey, 1, revision).dump(), deadline, pace);
+  if (!strays.entries.empty() && strays.entries[0].damaged)
+    page.entries.insert(page.entries.begin(), strays.entries[0]);
+  co_return page;
 }
 
 size_t damage_in(const Outcome& outcome) {
@@ -272,9 +285,10 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   }
   Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
   const auto ask = [&](std::string request) -> Task<Page> {
-    const Witnesses::Ask ask_member = [this, request](size_t member, Time deadline) {
-      return read_page(*members_[member], request, deadline,
-                       [this, member](size_t bytes) { return await_room(member, bytes); });
+    const Witnesses::Ask ask_member = [this, request, revision](size_t member, Time deadline) {
+      return read_page_and_strays(
+          *members_[member], request, revision, deadline,
+          [this, member](size_t bytes) { return await_room(member, bytes); });
     };
     const Time began = now();
     try {

@@ -9,7 +9,7 @@ std::string key_of_era(uint64_t era) { return fmt::format("/gangway/eras/{:016x}
 proto::HistoryRecord parse_history(const Entry& entry) {
   proto::HistoryRecord history;
   if (history.ParseFromString(entry.value)) return history;
-  throw Error(Error::kCorrupt, "the store's record {} is unreadable", Lineage::kKey);
+  throw Error(Error::kCorrupt, "the store's record {} is unreadable", kHistoryKey);
 }
 
 Transaction era_after(const Entry& entry, uint64_t era) {

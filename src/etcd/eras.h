@@ -10,7 +10,7 @@ namespace gangway::etcd {
 inline constexpr const char* kLatestKey = "/gangway/latest";
 
 // This key exists only during its era. Two stores may have written their histories at the same
-// revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
+// revision, so a transaction that expected kHistoryKey alone could succeed in the wrong one.
 std::string key_of_era(uint64_t era);
 
 // `entry` is that of kHistoryKey. Both throw Error::kCorrupt if it is unreadable.

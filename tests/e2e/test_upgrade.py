@@ -1,4 +1,4 @@
-"""The upgrade, from what the releases of protocols 5 and 6 have stored: see upgrade_live.py."""
+"""The upgrade, from what the releases of protocols 5, 6 and 7 have stored: see upgrade_live.py."""
 
 import base64
 import json
@@ -73,7 +73,7 @@ def bring_back(fleet):
         fleet.wait_for_libvirtd(host)
 
 
-@pytest.mark.parametrize("protocol", [pytest.param(5, marks=pytest.mark.long), 6])
+@pytest.mark.parametrize("protocol", [pytest.param(5, marks=pytest.mark.long), 6, 7])
 def test_what_an_earlier_release_stored_opens_whole(lab, protocol):
     stored = stored_by(protocol)
     fleet = load(lab, stored)

@@ -20,6 +20,7 @@ from domains import Fleet, disk, xml
 from harness import BIN, etcdctl, execute, vms, wait_for
 from upgrades import CONTROLS, EMULATED, HOME, HOSTS, LOST, OFF, OTHERS
 from upgrades import check_upgraded, is_guarded, old_files, processes_of, readings
+from virt import MOVES
 
 # Each host runs the old daemon until the file "upgraded" is beside its configuration.
 SWITCH = """#!/bin/sh
@@ -33,7 +34,7 @@ CLIENT = """#!/bin/sh
 [ -e '{control}/upgraded' ] && exec '{new}/gangway' "$@"
 exec '{old}/gangway' "$@"
 """
-TABLES = "guests moves drains retired events groups places leftovers take-ups".split()
+TABLES = "guests moves drains retired events groups places leftovers take-ups rolls".split()
 
 
 def mixed_programs(lab, old):
@@ -92,6 +93,48 @@ def make_history(fleet, gangway):
     return stored | {host: stored_by(fleet, host) for host in (HOME, *OTHERS)}
 
 
+def hold_moves_from(fleet, host):
+    """Returns a file that appears as a move begins, and one that lets it go on."""
+    began, go, hook = (fleet.lab.folder / name for name in ("began", "go", "hook"))
+    hook.write_text(f"#!/bin/sh\ntouch {began}\nuntil [ -e {go} ]; do sleep 0.1; done\n")
+    hook.chmod(0o755)
+    fleet.configure([host], "hooks", before_move=[str(hook)], timeout="45s")
+    return began, go
+
+
+def make_history_of_moves(fleet, gangway):
+    """From protocol 7 on, only moves leave records. LOST lost power in one. OFF is only silent."""
+    began, _ = hold_moves_from(fleet, LOST)
+    fleet.start(HOME, "moved", autostart=True)
+    wait_for(lambda: fleet.running().keys() >= {"moved", EMULATED})
+    gangway("roll", "r01", "--run", "true", "--max-pause", "60s")
+    gangway("cordon", OFF)
+    gangway("group", "set", "db", "--separate-hosts", "--max-moving", "1")
+    gangway("rack", "set-cap", "r02", "300Mbps")
+
+    fleet.start(HOME, "own", autostart=True)
+    fleet.connection(HOME).createXML(xml("transient"))
+    fleet.start(OFF, "waits", autostart=True)
+    fleet.start(LOST, "left")
+    wait_for(lambda: fleet.running().keys() >= {"own", "transient", "waits", "left"})
+    gangway("vm", "label", "own", "--group", "db")
+    gangway("drain", LOST, "--to", "r02", "--max-pause", "60s", "--detach")
+    wait_for(began.exists)
+    stored = {host: stored_by(fleet, host) for host in (LOST, OFF)}
+    subprocess.run(["sync", "-f", fleet.lab.layout.host(LOST).libvirt], check=True)
+    fleet.cut_power(LOST)
+    gangway("drains", "cancel")
+    wait_for(lambda: not json.loads(gangway("status", "--json").stdout)["open_drains"])
+    subprocess.run(["sync", "-f", fleet.lab.layout.host(OFF).libvirt], check=True)
+    fleet.cut_power(OFF, confirm=False)
+    return stored | {host: stored_by(fleet, host) for host in (HOME, *OTHERS)}
+
+
+def protocol_of(old):
+    version = execute(old.args[0].with_name("gangwayd"), "--version").stdout
+    return int(re.search(r"protocol (\d+)", version)[1])
+
+
 def encoded(root, files):
     return {
         str(file.relative_to(root)): base64.b64encode(file.read_bytes()).decode() for file in files
@@ -107,12 +150,14 @@ def stored_by(fleet, host):
         }
         for each in fleet.connection(host).listAllDomains()
     ]
+    move_files = files.libvirt.glob(f"{MOVES}/*-*-*")
     kept = (*files.data_dir.glob("vault/*"), *files.data_dir.glob("epochs"))
     return {
         "boot_id": files.boot_id.read_text(),
         "domains": domains,
         "libvirt": encoded(
-            files.libvirt, (*old_files(fleet.lab, host), *files.libvirt.glob("lib/*.raw"))
+            files.libvirt,
+            (*old_files(fleet.lab, host), *files.libvirt.glob("lib/*.raw"), *move_files),
         ),
         "data_dir": encoded(files.data_dir, filter(Path.is_file, kept)),
     }
@@ -135,8 +180,9 @@ def old(request, lab, monkeypatch):
 
 def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
     fleet = Fleet(lab, HOSTS, guests=[vms(count=1, memory="16KiB", dirty="0kB/s")])
-    hosts = make_history(fleet, old)
-    before, processes = readings(old, lab.folder / "image"), processes_of(fleet)
+    protocol = protocol_of(old)
+    hosts = (make_history if protocol < 7 else make_history_of_moves)(fleet, old)
+    before, processes = readings(old, lab.folder / "image", protocol), processes_of(fleet)
     emulated = lab.log(EMULATED)
     stored = {"store": records_in(lab), "hosts": hosts, "readings": before}
 
@@ -149,13 +195,11 @@ def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
         for host, name in ((LOST, "left"), (OFF, "taken")):
             fleet.wait_for_libvirtd(host)
             wait_for(lambda: "upgrade the older" in fleet.log(host))
-            assert is_guarded(fleet, host, name)
+            assert (protocol >= 7 and host == OFF) or is_guarded(fleet, host, name)
             listed = json.loads(lab.gangway("host", "list", "--json").stdout)
             assert [each["version_mismatch"] for each in listed if each["name"] == host] == [True]
             upgrade(lab, host)
 
-    version = execute(old.args[0].with_name("gangwayd"), "--version").stdout
-    protocol = int(re.search(r"protocol (\d+)", version)[1])
     check_upgraded(fleet, protocol, before, processes, bring_back)
     assert lab.log(EMULATED) == emulated and lab.vms()[EMULATED]["state"] == "running"
     if folder := os.environ.get("GANGWAY_STORED"):
@@ -164,10 +208,7 @@ def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
 
 def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(lab, old):
     fleet = Fleet(lab)
-    began, go, hook = (lab.folder / name for name in ("began", "go", "hook"))
-    hook.write_text(f"#!/bin/sh\ntouch {began}\nuntil [ -e {go} ]; do sleep 0.1; done\n")
-    hook.chmod(0o755)
-    fleet.configure([HOME], "hooks", before_move=[str(hook)], timeout="45s")
+    began, go = hold_moves_from(fleet, HOME)
     fleet.start(HOME, "db", autostart=True)
     fleet.wait_until_listed({"db": HOME})
     old("drain", "r01", "--max-pause", "60s", "--detach")
@@ -175,7 +216,8 @@ def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(la
 
     files = lab.layout.host("control-3")
     upgrade(lab, "control-3")
-    wait_for(lambda: "is still moving db" in files.log.read_text())
+    if protocol_of(old) < 7:  # later records of a move need no conversion
+        wait_for(lambda: "is still moving db" in files.log.read_text())
     go.touch()
     old("drain", "r01", "--max-pause", "60s")
     ((host, copy),) = fleet.copies("db").items()

@@ -16,7 +16,7 @@ EMULATED = "web-0001"
 STARTED, SHUT_OFF = Copy("running", True, True), Copy("shut off", True, True)
 
 
-def readings(gangway, image):
+def readings(gangway, image, protocol):
     """What an administrator can read of the cluster's past."""
     ask = lambda *words, **how: json.loads(gangway(*words, "--json", **how).stdout)
     gangway("vm", "export-image", EMULATED, image)
@@ -25,6 +25,7 @@ def readings(gangway, image):
             ask("drains", "report", drain["id"], status=3) for drain in ask("drains", "list")
         ],
         "events": ask("events", "--limit", "1000"),
+        "rolls": ask("rolls", "list") if protocol >= 7 else [],
         "groups": ask("group", "list"),
         "cordons": {host["name"]: host["cordoned"] for host in ask("host", "list")},
         "image": hashlib.sha256(image.read_bytes()).hexdigest(),
@@ -68,17 +69,8 @@ def is_guarded(fleet, host, name):
     return fleet.copy(host, name).state == "shut off"
 
 
-def check_upgraded(fleet, protocol, before, processes, bring_back):
-    """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two."""
+def check_old_domains(fleet, protocol, active, bring_back):
     lab = fleet.lab
-    fleet.wait_until_live((HOME, *OTHERS))
-    wait_for(lambda: not move_files(lab))
-    assert processes_of(fleet) == processes
-    active = {name: host for (name, host), (_, pid) in processes.items() if pid}
-    wait_for(lambda: fleet.running().items() >= active.items())
-    assert_includes(readings(lab.gangway, lab.folder / "image"), before)
-    racks = json.loads(lab.gangway("status", "--json").stdout)["racks"]
-    assert [int(rack["uplink"]["cap_bits_per_second"]) for rack in racks] == [400e6, 300e6]
     for name in (*active, "waits", "manual", "taken", "failed"):
         assert f"<name>{name}</name>" in lab.gangway("vm", "definition", name).stdout
     wait_for(lambda: f"{OFF} has it" in lab.vms().get("waits", {}).get("last_error", ""))
@@ -104,6 +96,36 @@ def check_upgraded(fleet, protocol, before, processes, bring_back):
     for name in ("left", "gone"):
         assert len(fleet.copies(name)) == 1 and LOST not in fleet.copies(name)
         wait_for(lambda: "a copy is in" in "".join(events_of(lab, LOST, name)))
+
+
+def check_unsettled_move(fleet, bring_back):
+    lab = fleet.lab
+    for name in ("moved", "left"):
+        assert f"<name>{name}</name>" in lab.gangway("vm", "definition", name).stdout
+    wait_for(lambda: LOST in lab.vms().get("left", {}).get("last_error", ""))
+    bring_back()
+    fleet.wait_until_live()
+    wait_for(lambda: not move_files(lab))
+    wait_for(lambda: fleet.copies("waits") == {OFF: STARTED})
+    assert fleet.copies("left") == {LOST: Copy("shut off", True, False)}
+    fleet.domain(LOST, "left").create()
+
+
+def check_upgraded(fleet, protocol, before, processes, bring_back):
+    """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two."""
+    lab = fleet.lab
+    fleet.wait_until_live((HOME, *OTHERS))
+    wait_for(lambda: not move_files(lab))
+    assert processes_of(fleet) == processes
+    active = {name: host for (name, host), (_, pid) in processes.items() if pid}
+    wait_for(lambda: fleet.running().items() >= active.items())
+    assert_includes(readings(lab.gangway, lab.folder / "image", protocol), before)
+    racks = json.loads(lab.gangway("status", "--json").stdout)["racks"]
+    assert [int(rack["uplink"]["cap_bits_per_second"]) for rack in racks] == [400e6, 300e6]
+    if protocol < 7:
+        check_old_domains(fleet, protocol, active, bring_back)
+    else:
+        check_unsettled_move(fleet, bring_back)
     assert processes_of(fleet).items() >= processes.items()
     assert not [file for host in fleet.uris for file in old_files(lab, host)]
     keys = etcdctl(lab, "get", "--prefix", "--keys-only", "/gangway/").decode().split()

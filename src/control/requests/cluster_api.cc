@@ -233,6 +233,12 @@ Task<api::Status> ClusterApi::status() {
     member.set_last_error(health.last_error);
     member.set_must_be_removed(health.must_be_removed);
   }
+  for (const std::string& name : co_await coordinator_.revoked_outside_the_store()) {
+    api::StoreMember& member = *status.add_store();
+    member.set_name(name);
+    member.set_last_error("its certificate is revoked");
+    member.set_must_be_removed(true);
+  }
   co_await term.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
   co_await reconciler->cluster.inventory.await_loaded();
   status.set_unconfirmed(!*confirmed);

@@ -26,7 +26,7 @@ Removal::Removal(SupervisorSettings settings)
       network_(credentials_, settings_.members.at(settings_.name), settings_.failure_timeout),
       etcd_(credentials_, settings_.members) {}
 
-Task<> Removal::remove(std::string name) {
+Task<bool> Removal::remove(std::string name) {
   if (settings_.members.contains(name)) {
     throw Error(Error::kInvalid,
                 "store.members still names {}; first take it out on every other control host, and "
@@ -35,7 +35,7 @@ Task<> Removal::remove(std::string name) {
   }
   co_await check_same_members();
   const Json entry = co_await entry_of(name);
-  if (entry.is_null()) throw Error(Error::kInvalid, "the store has no member {}", name);
+  if (entry.is_null()) co_return false;
 
   // While that member still votes, the others can restart in turn without stopping the store.
   proto::DisconnectMember order;
@@ -50,6 +50,7 @@ Task<> Removal::remove(std::string name) {
     if (!(co_await entry_of(name)).is_null())
       throw failure.value_or(Error(Error::kUnknown, "the store still lists {}", name));
   });
+  co_return true;
 }
 
 Task<> Removal::check_same_members() {

@@ -20,8 +20,8 @@ class Removal {
   // Has each supervisor restart its etcd, which ends that host's connections, and then removes its
   // member. Every supervisor must run with `settings.members`, which must lack it. A member that
   // has never started has no name, and goes by its id in hex. After an Error, it may be repeated.
-  Task<> remove(std::string name);
-  Client& etcd() { return etcd_; }
+  // Returns false if there is no such member.
+  Task<bool> remove(std::string name);
 
  private:
   Task<> check_same_members();

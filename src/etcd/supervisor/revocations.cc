@@ -46,12 +46,8 @@ void overwrite(const File& file, const std::string& text) {
 }  // namespace
 
 void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
-  net::RevocationLists found = net::read_revocation_lists(lists);
-  const Path target = found.size() > 1
-                          ? Path(fmt::format("/proc/self/fd/{}", kMergedListDescriptor))
-                          : fs::absolute(lists);
-  // A single list is copied too, in case the link cannot be changed back.
-  overwrite(memory, merged(std::move(found), lists));
+  overwrite(memory, merged(net::read_revocation_lists(lists), lists));
+  const Path target = fmt::format("/proc/self/fd/{}", kMergedListDescriptor);
   std::error_code no_link;
   if (fs::read_symlink(shown, no_link) == target) return;
   const Path draft = shown.string() + ".link";

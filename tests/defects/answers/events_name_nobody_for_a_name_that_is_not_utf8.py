@@ -5,8 +5,6 @@ As a T61String the same name is no UTF-8, and his drain is refused: its record "
 With `control`, the name is a UTF8String.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F8
 
 from loopback_site import AUTHORITY, BOTH_ENDS, OwnAuthority, run
 from restore_lab import Bug, IS_CONTROL

@@ -6,8 +6,6 @@ That takes the other authority's revocations away, while ca.pem still trusts it.
 With `control`, both names are of the old authority.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I5
 
 from loopback_site import call, run
 from restore_lab import Bug, IS_CONTROL, say, within

@@ -5,8 +5,6 @@ after the first list for the end of the file. With `control`, the file is cut in
 the daemon keeps what it had.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I5
 
 from loopback_site import call, run
 from restore_lab import Bug, IS_CONTROL, say, within

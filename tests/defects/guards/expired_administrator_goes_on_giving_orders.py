@@ -4,8 +4,6 @@ The API checks revocation at each request, but expiry only at the handshake, and
 greatest age. With `control`, each request has a new connection.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I1
 
 import os
 import struct

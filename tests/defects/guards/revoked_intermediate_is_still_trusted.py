@@ -5,8 +5,6 @@ compares only the serial of a chain's first certificate. So whoever has that int
 make new administrators, whom no list can name. With `control`, the holder itself is revoked.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I5
 
 from loopback_site import AUTHORITY, BOTH_ENDS, OwnAuthority, call, run
 from restore_lab import Bug, IS_CONTROL, within

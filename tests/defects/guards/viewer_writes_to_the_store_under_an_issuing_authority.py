@@ -7,8 +7,6 @@ own certificate to trust, and `--check` says nothing.
 With `control`, the root itself signs the control hosts' intermediate.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I1
 
 import base64
 import json

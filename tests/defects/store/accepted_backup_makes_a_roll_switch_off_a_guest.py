@@ -5,8 +5,7 @@ acceptance sets the old drain going, and that takes the guest into r02. The roll
 With `control`, the backup is from the time of the command for r02.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
+# Slow: it takes about a minute, and restored_store_test.cc has the same case.
 
 import subprocess
 

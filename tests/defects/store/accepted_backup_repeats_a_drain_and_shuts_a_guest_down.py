@@ -4,8 +4,7 @@ The backup is from the middle of a drain. That drain ended, and its rack is in s
 operator follows docs/store.md. With `control`, the backup is from just after that drain.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K6
+# Slow: it takes about a minute, and restored_store_test.cc has the same case.
 
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, within

@@ -5,8 +5,7 @@ the restored store for its first 15 s, so the coordinator aborts that move. `sto
 invented outcome. With `control`, the racks reach the restored store at once.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
+# Slow: it takes about a minute, and restored_store_test.cc has the same case.
 
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, run, say, start_probed, within

@@ -5,9 +5,6 @@ other hosts is then neither committed nor aborted, and its domain stays fenced a
 With `control`, the host is accepted just before the drain.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
-
 
 from restore_lab import Bug, IS_CONTROL, Site, run, start_probed, within
 from common import new_folder

@@ -4,8 +4,7 @@ The backup is from while r01 was drained and off. r01 runs a domain again, and i
 backup is restored. With `control`, the cluster also has one emulated guest, which has a record.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
+# Slow: it takes about a minute, and restored_store_test.cc has the same case.
 
 import harness
 import json

@@ -5,8 +5,6 @@ reserve for it, so a cap that the rack can keep is refused. Its `copies` count t
 With `control`, the rack never had a control host.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F11
 
 import json
 import subprocess

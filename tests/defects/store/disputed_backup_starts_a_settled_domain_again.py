@@ -5,8 +5,7 @@ and started there. The backup is restored, and nobody accepts it. Then the sourc
 With `control`, the backup is from after `vm settle`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
+# Slow: it takes about a minute, and service_test.cc has the same case.
 
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, say, start_probed, within

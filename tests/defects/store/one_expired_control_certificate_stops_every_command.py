@@ -4,8 +4,6 @@ The coordinator keeps its old connections, and so its office. The others send ev
 With `control`, the certificate of another control host expires.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
 
 import struct
 

@@ -5,8 +5,6 @@ members of the store, and here a control host is none. The manual does not say t
 With `control`, the store is the built-in one.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I5
 
 import base64
 

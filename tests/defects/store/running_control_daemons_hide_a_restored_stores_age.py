@@ -5,8 +5,7 @@ store in the old era, and carry its revision past the hosts' marks. Nobody runs 
 With `control`, gangway-control is stopped for the restore too.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
+# Slow: it takes about a minute, and lineage_test.cc has the same case.
 
 import base64
 

@@ -5,8 +5,6 @@ them all. Nothing shows until the open connections end: here etcd stands still f
 With `control`, the file stays whole.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
 
 import signal
 import time

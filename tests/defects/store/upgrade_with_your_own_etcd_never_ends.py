@@ -6,8 +6,6 @@ Every domain stays fenced: one that is shut down cannot be started again.
 With `control`, the members have the control hosts' names. It needs 872b4a4a's programs: see OldSite.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 # Slow: it needs an earlier release, and takes over a minute.
 
 import os

@@ -4,9 +4,6 @@ Gangway takes the source's paused copy for a running guest. It says RUNS TWICE, 
 source, and advises `virsh destroy`. With `control`, the source's daemon is restarted after the restore.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G2
-
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, await_marks_of, run, start_probed, within
 from domains import Fleet

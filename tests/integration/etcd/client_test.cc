@@ -166,6 +166,17 @@ TEST(Etcd, ALoadDoesNotTakeTheWordOfAMemberWithAFlippedKey) {
     const auto refusal = co_await try_await(load());  // one word stands against another
     EXPECT_TRUE(refusal || keys.contains(key));
 
+    // A member that has rejoined from c0 would give the same answers.
+    const std::string &damaged = cluster.members().at("c0"), &sound = cluster.members().at("c1");
+    auto& with_twin = StoreCluster::forever<Client>(
+        cluster.credentials(0), Members{{"c0", damaged}, {"c0-twin", damaged}, {"c1", sound}});
+    for (int tries = 0; tries < 2; ++tries) {
+      const auto check = [&](const std::vector<Entry>& page) {
+        EXPECT_EQ(std::ranges::count(page, key, &Entry::key), 1);
+      };
+      co_await try_await(with_twin.read_all(check));
+    }
+
     cluster.start(2);
     keys.clear();
     co_await load_at_last();

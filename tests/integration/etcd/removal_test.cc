@@ -21,10 +21,11 @@ Task<Members> unlist(StoreCluster& cluster, int gone) {
 
 Task<> remove(StoreCluster& cluster, int gone, Members left) {
   const int host = gone == 0 ? 1 : 0;
-  return StoreCluster::forever<Removal>(SupervisorSettings{.name = StoreCluster::name(host),
-                                                           .members = std::move(left),
-                                                           .tls = cluster.credentials(host).files(),
-                                                           .failure_timeout = 60s})
+  co_await StoreCluster::forever<Removal>(
+      SupervisorSettings{.name = StoreCluster::name(host),
+                         .members = std::move(left),
+                         .tls = cluster.credentials(host).files(),
+                         .failure_timeout = 60s})
       .remove(StoreCluster::name(gone));
 }
 

@@ -177,6 +177,22 @@ TEST_F(ServiceTest, AnAcceptanceCoversEveryMarkOfTheLostEra) {
   });
 }
 
+TEST_F(ServiceTest, ARestoredStoreAnswersNoHostAboutItsGuestsWhateverItsMark) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await change(source_, open(1));
+    co_await cluster_.put(std::string(etcd::kRestoredKey), "");
+    for (int i = 0; i < 2; ++i)
+      co_await settle([&] { return control_[i]->ledger.cache.catch_up(); });
+    ChangeGuest request = abort(1);
+    request.set_guest("g");
+    EXPECT_EQ(co_await refusal(source_->change(request)), Error::kUnknown);
+    co_await settle([&] { return source_->check_in(); });
+    co_await catch_up();
+    EXPECT_TRUE(ledger().guests.find("g")->has_move());
+  });
+}
+
 TEST_F(ServiceTest, ProbationOutlastsTheRewritingOfEveryGuest) {
   run([&]() -> Task<> {
     co_await prepare();

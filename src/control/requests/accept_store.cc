@@ -14,14 +14,19 @@ constexpr Duration kProbationWait = 20s;
 
 using Concerns = std::function<bool(const std::string& host)>;
 
-// One witness may itself have followed a wrong store, if the others that answer trust this one.
+// One witness may itself have followed a wrong store, if others trust this one. But a wrong store
+// begins an era of its own, so a host that has seen more of one of this store's eras is right.
 bool is_after_loss(const ClusterView& cluster) {
-  if (ledger::has_lost_decisions(cluster.ledger)) return true;
+  const ledger::Ledger& ledger = cluster.ledger;
+  const Names witnesses = ledger::witnesses_of_loss(ledger);
+  const auto is_right = [&](const std::string& host) {
+    return ledger.lineage.has_era(ledger.disputes.find(host)->mark().era());
+  };
+  if (ledger::has_lost_decisions(ledger) || std::ranges::any_of(witnesses, is_right)) return true;
   const auto trusts_it = [&](const auto& host) {
     return cluster.racks.live(host.first) && cluster.ledger.disputes.find(host.first) == nullptr;
   };
-  return !ledger::witnesses_of_loss(cluster.ledger).empty() &&
-         std::ranges::none_of(cluster.ledger.hosts.all(), trusts_it);
+  return !witnesses.empty() && std::ranges::none_of(cluster.ledger.hosts.all(), trusts_it);
 }
 
 // They may have ended long ago, and their racks be in service again.

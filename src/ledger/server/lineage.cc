@@ -65,8 +65,7 @@ Task<> Lineage::begin_era_after_silence() {
     const uint64_t era = random_id();
     co_await transact_guarded(era_after(entry_, era));
     // Its twin may have been first, and others may have begun eras since.
-    was_silent_ = history_.era() != era &&
-                  std::ranges::count(history_.past(), era, &proto::HistoryRecord::Era::id) == 0;
+    was_silent_ = !has_era(era);
   }
 }
 
@@ -159,6 +158,11 @@ proto::StoreMark Lineage::latest() const {
   mark.set_era(history_.era());
   mark.set_revision(revision_);
   return mark;
+}
+
+bool Lineage::has_era(uint64_t era) const {
+  return history_.era() == era ||
+         std::ranges::count(history_.past(), era, &proto::HistoryRecord::Era::id) != 0;
 }
 
 bool Lineage::has_seen(const proto::StoreMark& mark) const {

@@ -41,6 +41,7 @@ class Lineage {
   Time returned_at() const;
   proto::StoreMark latest() const;  // that this process has seen
   bool has_seen(const proto::StoreMark& mark) const;
+  bool has_era(uint64_t era) const;
 
   std::function<void()> on_replaced = [] {};
 

@@ -78,7 +78,9 @@ TEST_F(RestoredStoreTest, OneHostsDisputeTouchesOnlyItsOwnMoves) {
   test([&]() -> Task<> {
     co_await add_verdict(1, "r9-h01");
     co_await add_verdict(2, "r9-h02");
-    co_await dispute("r9-h01", later_mark());
+    proto::StoreMark of_wrong_store = later_mark();
+    of_wrong_store.set_era(77);
+    co_await dispute("r9-h01", of_wrong_store);
     co_await eventually([&] { return !ledger::is_on_probation(ledger()); });
     EXPECT_THROW(ledger::check_may_decide(ledger(), {"r9-h01", kSource}), Error);
     EXPECT_NO_THROW(ledger::check_may_decide(ledger(), {"r9-h02", kSource}));

@@ -35,6 +35,7 @@ ConnectionPtr connection_over(Socket* socket, const Router& router, Duration fai
 }  // namespace
 
 Credentials::Credentials(TlsFiles) : identity_(identity_of(world().current->machine)) {}
+bool Credentials::is_revoked(const Identity&) { return false; }
 int64_t Credentials::expiry_unix_seconds() { return std::numeric_limits<int64_t>::max(); }
 
 Identity peer_identity(const SSL* session) {

@@ -111,16 +111,25 @@ Task<Response> Service::answer_change(const Request& request) {
   if (request.sent_after < latest && request.sent_after + kPromptRequest < now()) {
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   }
-  last_change_ = now();
+  // A roll asks five times a second, and its racks refuse by themselves what would undo its steps.
+  if (!request.path().ends_with("/advance") && !request.path().ends_with("plans"))
+    last_change_ = now();
   co_return co_await routes_.answer(request);
 }
 
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
-  routes_.add<DrainRequest, Plan>("POST /v1/plans",
-                                  [this](auto in, auto&) { return drains_.plan_drain(in); });
+  routes_.add<DrainRequest, Plan>("POST /v1/plans", [this](auto in, auto& request) {
+    return drains_.plan_drain(in, request.caller.name);
+  });
   // Starts a drain, or finds the one that is emptying the same places.
-  routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
+  routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, const Request& request) {
+    const auto check_wanted = [&request] {
+      if (request.sent_after + kPromptRequest < now() && request.has_client_left())
+        throw Error(Error::kUnknown, "the client has given up this request");
+    };
+    return drains_.start_drain_for(in, request.caller.name, request.caller.name, check_wanted);
+  });
   // Says what a staging would send where, and changes nothing.
   routes_.add<StageRequest, Plan>("POST /v1/staging-plans",
                                   [this](auto in, auto&) { return stagings_.plan(in); });
@@ -163,7 +172,7 @@ void Service::add_roll_routes() {
   // Tells a roll how its commands have ended, takes its next steps, and says which command to run.
   routes_.add<AdvanceRoll, Roll>("POST /v1/rolls/{id}/advance", pass_to(rolls_, &RollApi::advance));
   // Ends a roll. Its cordons and its open drains stay.
-  routes_.add<RollId, Roll>("POST /v1/rolls/{id}/cancel", pass_to(rolls_, &RollApi::cancel));
+  routes_.add<CancelRoll, Roll>("POST /v1/rolls/{id}/cancel", pass_to(rolls_, &RollApi::cancel));
 }
 
 void Service::add_place_routes() {
@@ -224,6 +233,9 @@ void Service::add_guest_routes() {
   // Says which host keeps a domain whose move cannot end by itself, and makes it startable there.
   routes_.add<SettleVm, SettledVm>("POST /v1/vms/{name}/settle",
                                    pass_to(domains_, &DomainApi::settle));
+  // Does that for each move that the store does not know, if only one host can be meant.
+  routes_.add<SettleAllVms, SettledVms>("POST /v1/vms/settle",
+                                        pass_to(domains_, &DomainApi::settle_all));
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
     require_administrator(request, "a guest's memory");

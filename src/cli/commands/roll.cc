@@ -31,6 +31,7 @@ struct Options : DrainOptions {
   bool without_staging = false;
   std::vector<std::string> ran, rerun;
   std::string id;
+  bool has_ended = false;
 };
 
 bool is_open(const Roll& roll) { return roll.state() <= Roll::STOPPED; }
@@ -46,6 +47,7 @@ api::RollRequest roll_request_for(const Options& options) {
   *request.mutable_drain() = request_for(options);
   request.set_at_once(options.at_once);
   if (options.until) request.set_until_seconds(to_seconds(parse_window(*options.until)));
+  if (options.until) request.set_until_unix_ms(end_unix_ms(*options.until));
   request.set_host_timeout_seconds(to_seconds(parse_duration(options.host_timeout)));
   if (request.host_timeout_seconds() == 0)
     throw Error(Error::kInvalid, "--host-timeout must not be 0");
@@ -139,7 +141,10 @@ void report(Invocation& invocation, const Options& options) {
 
 void cancel(Invocation& invocation, const Options& options) {
   Client& client = invocation.client();
-  const auto roll = client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel");
+  api::CancelRoll request;
+  request.set_ended(options.has_ended);
+  const auto roll =
+      client.call<Roll>("POST /v1/rolls/" + choose(client, options) + "/cancel", request);
   invocation.show(to_json(roll), describe_roll(roll));
 }
 
@@ -196,6 +201,9 @@ void add_roll_commands(CLI::App& app, Invocation& invocation) {
     command->add_option("ROLL", options->id,
                         "The roll's id (default: the open roll, or else the latest)");
   }
+  rolls.get_subcommand("cancel")->add_flag(
+      "--ended", options->has_ended,
+      "You have made sure that its commands have ended, and that no host is yet to go down");
 }
 
 }  // namespace gangway::cli

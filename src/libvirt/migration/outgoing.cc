@@ -11,6 +11,7 @@
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/offered_xml.h"
 #include "libvirt/migration/old_labels.h"
+#include "libvirt/migration/quiet_stop.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/qemu/channels.h"
 #include "libvirt/qemu/display.h"
@@ -25,11 +26,19 @@ constexpr char kHasBegun[] = "has-begun-to-leave";
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 constexpr Duration kBetweenLooksAtDisks = 1s;
+constexpr Duration kDisksAnswerWithin = 2s;  // or an abort leaves the job until they do
 
 // One may have been plugged in since the domain was listed. The answer holds while a job does.
 void check_no_obstacle(const std::string& name) {
   const auto live = read_definition(read_status(name).first_child().child("domain")).libvirt();
   if (!live.obstacle().empty()) throw Error(Error::kConflict, "{}", live.obstacle());
+}
+
+bool answer_soon(const StalledDisks& disks) {
+  const auto answered = std::make_shared<std::promise<void>>();
+  const std::future<void> answer = answered->get_future();
+  disks.run_after([answered] { answered->set_value(); });
+  return answer.wait_for(kDisksAnswerWithin) == std::future_status::ready;
 }
 
 void end_attempt(Attempt& attempt, const Hold& hold, const ImageLinks& images) {
@@ -103,32 +112,29 @@ void Outgoing::accept(std::string_view answer) {
   prepared_cookie_ = checked_cookie(parsed.cookie());
 }
 
-// Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
 std::optional<Duration> Outgoing::quiet_stop() {
   stalls_.check();
   cancel();
   const auto turn = jobs_.take_turn();
-  auto job = jobs_.begin<SourceJob>();
-  if (!job->is_running()) {
-    jobs_.drop(std::move(job));
-    return Duration();  // QEMU waited for its I/O when it stopped it
-  }
   const ShortSlices slices(memory_.process().pid());
-  hold_.begin_quiet_stop();
-  const Time began = now();
-  job->suspend();
-  job->cancel();
-  const Duration stop = now() - began;
-  // A stop inside the job has another reason, so its user has suspended it since.
-  if (!job->is_running_or_suspended())
-    throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
-  hold_.end();
+  std::optional<Duration> stop;
+  jobs_.unless_others_have_one([&] { stop = stop_quietly(uri_, uuid_, hold_); });
   return stop;
 }
 
 bool Outgoing::has_begun() const { return std::filesystem::exists(notes_ / kHasBegun); }
 
+void Outgoing::start_late_if_qemu_cannot_wait() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<Attempt> last = attempt_;
+  lock.unlock();
+  if (!last || is_approaching_ || !last->saver().could_not_wait()) return;
+  last->check();
+  cancel();
+}
+
 void Outgoing::get_ready() {
+  start_late_if_qemu_cannot_wait();
   if (starts_late_) return;
   const auto begun = begin_attempt();
   if (!begun) {
@@ -136,9 +142,7 @@ void Outgoing::get_ready() {
     return;
   }
   try {
-    if (begun->saver().read_ahead(memory_.process(), has_small_state(offered_xml_),
-                                  /*is_suspended=*/!begun->was_running_at_begin()))
-      return;
+    if (begun->saver().read_ahead(memory_.process(), has_small_state(offered_xml_))) return;
   } catch (const Error& error) {
     throw explain(*begun, error);
   }
@@ -157,6 +161,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
                                    ? "the domain was changed during its move"
                                    : why_move_must_wait(name_);
     if (!reason.empty()) throw Error(Error::kConflict, "{}", reason);
+    begun->check_before_start();
     check_no_obstacle(name_);
     disks_.check_as_opened();
     linked_images_ = images_.keep(disks_.check_unchanged(), link_tag_);
@@ -195,6 +200,7 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
   if (!is_approaching_ && !stalls_.check_briefly()) return std::nullopt;
+  start_late_if_qemu_cannot_wait();
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
   // QEMU opens its images again by their paths as it ends its stream. It is better not to come
@@ -326,14 +332,14 @@ void Outgoing::cancel() {
   read_only_.remove();
   open_latch();
   if (!attempt_) return;
-  if (stalls_.were_found() && !hold_.exists()) {
+  if (!hold_.exists() && (stalls_.were_found() || !answer_soon(stalls_))) {
     // QEMU 7.2 waits for its disks with its main lock whenever a migration ends, as in a stop.
     stalls_.run_after(
         [last = attempt_, hold = hold_, images = images_] { end_attempt(*last, hold, images); });
   } else {
     end_attempt(*attempt_, hold_, images_);
   }
-  if (attempt_->has_stopped_early()) starts_late_ = true;
+  if (attempt_->has_stopped_early() || attempt_->saver().could_not_wait()) starts_late_ = true;
   attempt_.reset();
   slices_.reset();
   is_approaching_ = false;

@@ -10,8 +10,6 @@
 namespace gangway::etcd {
 namespace {
 
-namespace fs = std::filesystem;
-
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
 std::string merged(net::RevocationLists lists, const Path& file) {
@@ -45,15 +43,8 @@ void overwrite(const File& file, const std::string& text) {
 
 }  // namespace
 
-void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
+void show_as_one_list(const Path& lists, const File& memory) {
   overwrite(memory, merged(net::read_revocation_lists(lists), lists));
-  const Path target = fmt::format("/proc/self/fd/{}", kMergedListDescriptor);
-  std::error_code no_link;
-  if (fs::read_symlink(shown, no_link) == target) return;
-  const Path draft = shown.string() + ".link";
-  ::unlink(draft.c_str());
-  if (::symlink(target.c_str(), draft.c_str()) != 0 || ::rename(draft.c_str(), shown.c_str()) != 0)
-    throw system_error("replacing " + shown.string());
 }
 
 }  // namespace gangway::etcd

@@ -64,6 +64,11 @@ void stage_verdict(const Records& records, etcd::Transaction& to, const std::str
       host == guest.owner() && guest.definition().libvirt().manager().empty() &&
       !old.definition().libvirt().starts_unasked() && !old.restart().is_unguarded());
   records.ledger.moves.overwrite(to, ledger::move_name(move.id()), move);
+  const bool is_booting =
+      guest.state() == GuestRecord::BOOTING || guest.starting() == GuestRecord::BOOTING;
+  if (!is_booting || host != guest.owner()) return;
+  move.set_id(ledger::held_upgrade_move_id(host, guest.instance()));
+  records.ledger.moves.overwrite(to, ledger::move_name(move.id()), move);
 }
 
 // Stages each name, in transactions that are full or have an event.

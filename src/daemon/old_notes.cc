@@ -38,10 +38,14 @@ proto::MoveFile file_for(const proto::OldDomainNote& note, const std::string& uu
                          const Path& run_dir, const std::string& host) {
   // The store has no verdict on a random id, so these wait for an administrator.
   const bool is_paused = fs::exists(run_dir / fmt::format("{:016x}/hold", note.instance()));
-  const bool is_in_doubt = note.first_instance() == 0 || note.given_up() || is_paused;
+  const bool is_in_doubt = note.first_instance() == 0 || note.given_up();
   proto::MoveFile file;
   file.set_move(is_in_doubt ? random_id() : ledger::upgrade_move_id(host, note.first_instance()));
   file.set_instance(file.move());
+  if (is_paused && !is_in_doubt) {
+    file.set_move(ledger::held_upgrade_move_id(host, note.instance()));
+    file.set_instance(note.instance());
+  }
   file.mutable_guest()->set_name(is_name(note.guest()) ? note.guest() : uuid);
   file.mutable_guest()->mutable_libvirt()->set_uuid(uuid);
   file.set_source(host);

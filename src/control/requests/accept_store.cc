@@ -3,6 +3,7 @@
 #include "control/reconciler.h"
 #include "control/requests/accepted_store.h"
 #include "control/requests/cluster_api.h"
+#include "control/roll/going_down.h"
 #include "control/roll/roller.h"
 #include "ledger/rules/staging.h"
 #include "ledger/server/disputes.h"

@@ -278,6 +278,16 @@ Task<> Membership::hand_lead_to(std::string name) {
 
 Task<Client::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }
 
+Task<std::set<std::string>> Membership::voters_of_own_member() {
+  const Json list = co_await own_.call("/v3/cluster/member/list", "{}", 1s);
+  std::set<std::string> voters;
+  for (const Json& entry : list.at("members")) {
+    if (!entry.value("isLearner", false))
+      voters.insert(entry.value("name", fmt::format("{:x}", number_in(entry, "ID"))));
+  }
+  co_return voters;
+}
+
 Task<proto::SeenHistory> Membership::history_of_majority() { return read_history(all_); }
 
 Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }

@@ -38,6 +38,7 @@ class Membership {
   Task<> hand_lead_to(std::string name);
 
   Task<Client::MemberHealth> health();
+  Task<std::set<std::string>> voters_of_own_member();
   // Both are never stale.
   Task<proto::SeenHistory> history_of_majority();
   Task<proto::SeenHistory> history_of_own_member();

@@ -114,6 +114,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   std::map<std::string, uint64_t> state_ids;
   std::map<std::string, LogEnd> logs;
   std::map<std::string, proto::SeenHistory> histories;
+  KnownVoters voters;
   for (const auto& [name, state] : peers) {
     const auto halted =
         co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
@@ -122,6 +123,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
                   halted.has_no_vote(),   halted.has_records(),       halted.keeps_dying(),
                   halted.latest_record(), halted.has_open_promotion()};
     if (!abandoned_.contains(name)) histories[name] = halted.seen();
+    for (const std::string& voter : halted.voters()) voters[name].insert(voter);
   }
   // The logs may be compared only if there was one moment at which all were halted.
   PeerStates again = co_await poll_peers(network_, settings_.members);
@@ -132,7 +134,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
 
   check_one_store(histories);
   const auto plan =
-      plan_recovery(settings_.members.size(), logs, abandoned_, rounds_, lacks_seats_);
+      plan_recovery(settings_.members.size(), logs, abandoned_, rounds_, lacks_seats_, voters);
   ++rounds_;
   needed_ = std::min(plan.size(), majority_of(settings_.members.size()));
   for (const auto& [name, log] : logs) {

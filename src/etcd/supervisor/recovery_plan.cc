@@ -90,6 +90,18 @@ proto::StartMember::How how_to_lead(const LogEnd& log) {
   return log.has_open_promotion ? proto::StartMember::PROMOTING : proto::StartMember::FROM_LOG;
 }
 
+// `store.members` has a new name before etcd has, so etcd may need fewer votes than that suggests.
+// A member without a list goes by any other's.
+bool could_elect(const std::set<std::string>& laggards, const KnownVoters& known) {
+  const bool all_know =
+      std::ranges::all_of(laggards, [&](auto& name) { return known.contains(name); });
+  return std::ranges::any_of(known, [&](const auto& list) {
+    const size_t votes =
+        std::ranges::count_if(laggards, [&](auto& name) { return list.second.contains(name); });
+    return (laggards.contains(list.first) || !all_know) && votes >= majority_of(list.second.size());
+  });
+}
+
 }  // namespace
 
 void check_one_store(const std::map<std::string, proto::SeenHistory>& histories) {
@@ -105,7 +117,7 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
 }
 
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
-                   size_t round, bool lacks_seats) {
+                   size_t round, bool lacks_seats, const KnownVoters& known) {
   const size_t majority = majority_of(members);
   // Of an even number, half have a part in every majority, and so have every decision.
   if (halted.size() + majority <= members) {
@@ -164,8 +176,14 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
   }
   std::ranges::sort(laggards, std::greater(), [&](auto& name) { return logs.at(name); });
   const size_t voters = members - (halted.size() - logs.size());
-  for (size_t i = 0; i < std::min(laggards.size(), majority_of(voters) - 1); ++i) {
+  std::set<std::string> started;
+  for (size_t i = 0; i < laggards.size() && started.size() + 1 < majority_of(voters); ++i) {
     const std::string& name = laggards[(round + i) % laggards.size()];
+    started.insert(name);
+    if (could_elect(started, known)) {
+      started.erase(name);
+      continue;
+    }
     plan[name] =
         can_start(logs.at(name)) ? proto::StartMember::FROM_LOG : proto::StartMember::EMPTY;
   }

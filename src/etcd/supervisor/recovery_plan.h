@@ -17,6 +17,8 @@
 namespace gangway::etcd {
 
 using Logs = std::map<std::string, LogEnd>;
+// For each member, the voters that it last knew. A member that has noted none is left out.
+using KnownVoters = std::map<std::string, std::set<std::string>>;
 using Plan = std::map<std::string, proto::StartMember::How>;
 
 inline size_t majority_of(size_t members) { return members / 2 + 1; }
@@ -31,6 +33,6 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
 //
 // `lacks_seats` says that an empty member could not be started, since it has a new address.
 Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
-                   size_t round, bool lacks_seats = false);
+                   size_t round, bool lacks_seats = false, const KnownVoters& known = {});
 
 }  // namespace gangway::etcd

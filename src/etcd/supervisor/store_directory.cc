@@ -1,5 +1,6 @@
 #include "etcd/supervisor/store_directory.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -134,6 +135,16 @@ void StoreDirectory::note_learner(uint64_t id) {
 
 void StoreDirectory::forget_learner() {
   if (fs::remove(etcd() / "learner")) sync_directory(etcd());
+}
+
+std::set<std::string> StoreDirectory::voters() const {
+  const std::string text = fs::exists(etcd() / "voters") ? read_file(etcd() / "voters") : "";
+  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+}
+
+void StoreDirectory::note_voters(const std::set<std::string>& names) {
+  if (names != voters())
+    replace_file(etcd() / "voters", fmt::format("{}\n", fmt::join(names, "\n")));
 }
 
 std::optional<uint32_t> StoreDirectory::restored_backup() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "etcd/supervisor/wal.h"
 #include "proto/store.pb.h"
 
@@ -12,6 +14,7 @@ namespace gangway::etcd {
 //     learner       see has_no_vote()
 //     restored      see restored_backup()
 //     seal          see break_seal()
+//     voters        see voters()
 //     witness       see is_current()
 //   previous/       an earlier etcd/, until its replacement has caught up
 //   current         see is_current()
@@ -41,6 +44,10 @@ class StoreDirectory {
   bool has_no_vote() const;
   void note_learner(uint64_t id);
   void forget_learner();
+
+  // The store's voters, as this member last knew them. Empty if they were never noted.
+  std::set<std::string> voters() const;
+  void note_voters(const std::set<std::string>& names);
 
   // LogEnd::latest_record of the backup from which the log was made, until the store itself says
   // so.

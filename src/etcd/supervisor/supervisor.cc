@@ -192,9 +192,16 @@ class Supervisor {
     };
     for (;; co_await sleep(kHistoryInterval)) {
       if (serving_ && rejoined_) co_await try_await(save());
+      if (serving_ && rejoined_) co_await try_await(note_voters());
       // A late copy of its request may have taken the turn again, which would block all others.
       if (serving_ && rejoined_) co_await try_await(membership_.finish_rejoin());
     }
+  }
+
+  Task<> note_voters() {
+    const uint64_t state_id = state_id_;
+    const std::set<std::string> voters = co_await membership_.voters_of_own_member();
+    if (state_id == state_id_) files_.note_voters(voters);
   }
 
   Task<> follow_revocations() {
@@ -235,6 +242,7 @@ class Supervisor {
     const uint64_t state_id = state_id_;
     if (const auto backup = files_.restored_backup()) co_await membership_.note_restore(*backup);
     co_await membership_.finish_rejoin();
+    co_await try_await(note_voters());
     if (state_id != state_id_) co_return;
     files_.forget_restored_backup();
     member_.note_caught_up();
@@ -281,6 +289,7 @@ class Supervisor {
     halted.set_keeps_dying(log.keeps_dying);
     halted.set_latest_record(log.latest_record);
     halted.set_has_open_promotion(log.has_open_promotion);
+    for (const std::string& voter : files_.voters()) halted.add_voters(voter);
     *halted.mutable_seen() = files_.seen_history();
     if (log.damaged)
       spdlog::error("this member's log or database is damaged, so its disk counts as lost");

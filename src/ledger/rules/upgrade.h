@@ -12,6 +12,12 @@ inline uint64_t upgrade_move_id(std::string_view host, uint64_t first_instance) 
   return id;
 }
 
+// The same for an instance that the earlier release holds paused. The store has such a verdict only
+// for an instance that was being booted, since any other may be an outdated copy.
+inline uint64_t held_upgrade_move_id(std::string_view host, uint64_t instance) {
+  return upgrade_move_id(host, ~instance);
+}
+
 // Such a move has only one end.
 inline bool is_of_upgrade(const auto& move) { return move.source() == move.destination(); }
 

@@ -7,8 +7,7 @@ majority of three, and elect a leader if c3's etcd is slower to start.
 It shows in most runs. With `control`, no name is added.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: G1
+# Slow: its case is a race, and recovery_plan_test.cc has the same one.
 
 import shutil
 import signal

@@ -12,6 +12,17 @@ TEST(Revival, ALaterTermBeatsALongerLog) {
   EXPECT_TRUE(plan.contains("a") && plan.contains("b") && !plan.contains("c"));
 }
 
+TEST(Revival, LaggardsAreNoMajorityOfTheVotersBeforeANewMemberHasJoined) {
+  const Logs logs{{"a", {2, 70}}, {"b", {2, 80}}, {"c", {2, 90}}, {"d", {}}};
+  const std::set<std::string> three{"a", "b", "c"}, four{"a", "b", "c", "d"};
+  for (size_t round = 0; round < 6; ++round) {
+    const Plan plan = plan_recovery(4, logs, {}, round, false, {{"b", three}, {"c", three}});
+    EXPECT_TRUE(plan.contains("c") && plan.contains("a") != plan.contains("b")) << round;
+  }
+  EXPECT_EQ(plan_recovery(4, logs, {}, 0, false, {{"a", four}, {"b", four}, {"c", four}}).size(),
+            3);
+}
+
 TEST(Revival, ComparesNoLogWithThatOfABackupWhichHasGoneItsOwnWay) {
   proto::SeenHistory backup;
   backup.mutable_history()->set_store(1);

@@ -40,9 +40,13 @@ class Coordinator {
   Records& records() { return records_; }
   // Says which of the control hosts' settings differ. The safest is in force meanwhile.
   std::vector<std::string> differing_settings() const;
+  // The control hosts that answer with a revoked certificate, if the store is external. Otherwise
+  // its members show that.
+  Task<Names> revoked_outside_the_store();
 
  private:
   Task<> publish_settings();
+  std::string why_unfit() const;
   void adopt_safest_settings();
   bool is_control_host(const std::string& name) const;
   std::map<std::string, proto::ControlSettings> all_settings() const;  // by control host
@@ -53,6 +57,7 @@ class Coordinator {
   Settings settings_ = own_settings_;  // with the safest `copies` of all hosts
   Records records_;
   std::shared_ptr<Reconciler> reconciler_;
+  std::string replaced_because_;  // another machine has this one's name in the store
 };
 
 }  // namespace gangway::control

@@ -30,6 +30,7 @@ constexpr Duration kPageTimeout = 20s;
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
 constexpr std::string_view kFirstKey = "AA==";
 constexpr std::string_view kTilde = "fg==";
+constexpr std::string_view kAfterTilde = "fw==";
 
 // Removing a key that never exists sends a transaction through the log without making a revision.
 constexpr std::string_view kNoKey = "/gangway/nothing";
@@ -65,11 +66,15 @@ Json removal(std::string_view key) { return {{"request_delete_range", {{"key", e
 
 std::string request_for(const Transaction& transaction) {
   Json request = Json::object();
-  for (const auto& [key, revision] : transaction.expect) {
+  const auto compare = [&](const std::string& key, Revision revision) -> Json& {
+    request["failure"].push_back({{"request_range", {{"key", encode(key)}}}});
     request["compare"].push_back(
         {{"key", encode(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(revision)}});
-    request["failure"].push_back({{"request_range", {{"key", encode(key)}}}});
-  }
+    return request["compare"].back();
+  };
+  for (const auto& [key, revision] : transaction.expect) compare(key, revision);
+  for (const auto& [key, revision] : transaction.expect_at_least)
+    compare(key, revision - 1)["result"] = "GREATER";
   for (const auto& [key, value] : transaction.writes) {
     request["success"].push_back(
         value ? Json{{"request_put",
@@ -84,6 +89,7 @@ Outcome outcome_of(const Transaction& transaction, const Json& reply) {
   Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
   if (outcome.succeeded) return outcome;
   for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;
+  for (const auto& [key, revision] : transaction.expect_at_least) outcome.found[key].key = key;
   for (const Json& response : part_of(reply, "responses")) {
     for (const Json& pair : part_of(part_of(response, "response_range"), "kvs")) {
       const Entry entry = entry_from(pair);
@@ -116,6 +122,18 @@ Task<> read_range(std::function<Task<Page>(std::string request)> ask, Json reque
 Json range_of(std::string_view first, std::string_view end, int limit, Revision revision) {
   return {
       {"key", first}, {"range_end", end}, {"limit", limit}, {"revision", std::to_string(revision)}};
+}
+
+// A damaged key may lie past the range that is loaded, and hides its record. With it, the page
+// counts as damaged, even if another member has the same damage.
+Task<Page> read_page_and_strays(Gateway& member, std::string request, Revision revision,
+                                Time deadline, Gateway::Pace pace) {
+  Page page = co_await read_page(member, std::move(request), deadline, pace);
+  const Page strays = co_await read_page(
+      member, range_of(kAfterTilde, kFirstKey, 1, revision).dump(), deadline, pace);
+  if (!strays.entries.empty() && strays.entries[0].damaged)
+    page.entries.insert(page.entries.begin(), strays.entries[0]);
+  co_return page;
 }
 
 size_t damage_in(const Outcome& outcome) {
@@ -267,9 +285,10 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   }
   Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
   const auto ask = [&](std::string request) -> Task<Page> {
-    const Witnesses::Ask ask_member = [this, request](size_t member, Time deadline) {
-      return read_page(*members_[member], request, deadline,
-                       [this, member](size_t bytes) { return await_room(member, bytes); });
+    const Witnesses::Ask ask_member = [this, request, revision](size_t member, Time deadline) {
+      return read_page_and_strays(
+          *members_[member], request, revision, deadline,
+          [this, member](size_t bytes) { return await_room(member, bytes); });
     };
     const Time began = now();
     try {
@@ -339,6 +358,11 @@ Task<> Client::watch(Revision after, Duration silence,
     changes(std::move(batch));
   };
   co_await member.stream("/v3/watch", request.dump(), silence, take_line, pace);
+}
+
+bool Client::is_revoked(const std::string& member) const {
+  const auto found = std::ranges::find(members_, member, &Gateway::name);
+  return found != members_.end() && (*found)->is_revoked();
 }
 
 Task<std::vector<Client::MemberHealth>> Client::health() {

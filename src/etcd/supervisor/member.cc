@@ -12,13 +12,13 @@
 #include <thread>
 
 #include "etcd/supervisor/database.h"
+#include "etcd/supervisor/issuer.h"
 #include "etcd/supervisor/revocations.h"
 #include "net/network.h"
 
 namespace gangway::etcd {
 namespace {
 
-constexpr std::string_view kRevoked = "revoked.pem";
 constexpr int kMaxDeaths = 3;
 constexpr Duration kDeathsForgotten = 1min;
 
@@ -145,26 +145,16 @@ Member::Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_p
 
 void Member::follow_revocations() const {
   if (settings_.tls.revoked.empty()) return;
-  show_as_one_list(settings_.tls.revoked, merged_list_, files_.path() / kRevoked);
+  show_as_one_list(settings_.tls.revoked, merged_list_);
 }
 
-// etcd admits every certificate that its authority signed, so it is given the one that signs
-// control hosts' alone, which follows the host's own in its file.
+// etcd admits every certificate that its authority signed, so it is given only the one that signs
+// control hosts'. The host's file may also have those above it, which sign the other roles.
 Path Member::trusted_authority() const {
-  const std::string chain = read_file(settings_.tls.certificate);
-  constexpr std::string_view kBegin = "-----BEGIN CERTIFICATE-----";
-  const size_t issuer = chain.find(kBegin, chain.find(kBegin) + 1);
-  if (issuer == std::string::npos) {
-    throw Error(Error::kInvalid,
-                "{} is not a control host's certificate with its issuer; see gangway certs issue "
-                "--role control",
-                settings_.tls.certificate.string());
-  }
+  const std::string issuer = issuer_in(settings_.tls.certificate);
   // Not written again without need, since the supervisor must answer on a full disk too.
   Path path = files_.path() / "authority.pem";
-  if (!std::filesystem::exists(path) || read_file(path) != chain.substr(issuer)) {
-    replace_file(path, chain.substr(issuer));
-  }
+  if (!std::filesystem::exists(path) || read_file(path) != issuer) replace_file(path, issuer);
   return path;
 }
 
@@ -196,8 +186,8 @@ void Member::start(const Members& cluster, const char* how) {
   }
   if (!settings_.tls.revoked.empty()) {
     follow_revocations();
-    command.push_back("--client-crl-file=" + (files_.path() / kRevoked).string());
-    command.push_back("--peer-crl-file=" + (files_.path() / kRevoked).string());
+    for (const char* side : {"client", "peer"})
+      command.push_back(fmt::format("--{}-crl-file=/proc/self/fd/{}", side, kMergedListDescriptor));
   }
   command.insert(command.end(), kTuning.begin(), kTuning.end());
   const File lifeline = start_sealer();

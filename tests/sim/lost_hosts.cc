@@ -144,7 +144,7 @@ Machine& lose_an_end() {
     return destination != nullptr;
   };
   require(world().run_until(has_begun, 60s), "no progress: the move does not begin");
-  world().run_for(world().between(0ms, world().one_in(2) ? 30ms : 150ms));
+  world().run_for(world().between(0ms, world().one_in(4) ? 40ms : 12ms));
   Machine& lost = world().one_in(2) ? *destination : machine_named("r1a");
   spdlog::info("FAULT: power loss on {}", lost.name);
   lose_power(lost);

@@ -183,7 +183,7 @@ class Host final : public guest::DomainHost {
   // ---- Definitions
 
   void define(const proto::DefineDomain& request) override {
-    connection_.call("defining a domain", request.definition().libvirt().uuid(),
+    connection_.call("settling it", request.definition().libvirt().uuid(),
                      [=, host = settings_.host, allowed = allowed_for(request.saved())](
                          virConnectPtr to) { settle_definition(to, request, host, allowed); });
   }

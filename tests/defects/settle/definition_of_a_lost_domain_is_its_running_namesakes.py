@@ -3,8 +3,6 @@ dies. `gangway vm definition web`, whose help says to define the result elsewher
 with its UUID and disk, under the name `web` and with no warning. While the host was alive, it rightly said that none
 is saved. With `control`, the host stays alive."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 # Promise:
 

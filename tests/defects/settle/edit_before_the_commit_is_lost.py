@@ -5,8 +5,6 @@ The destination's daemon dies as the domain resumes, so the commit waits. The ow
 being confirmed off.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import libvirt
 

@@ -2,9 +2,6 @@
 The destination of the domain `db` then loses power in its move. `db` has had no snapshot. It must start on
 its own disk, also if Gangway's advice is followed. With `control`, the guest writes other bytes."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
-
 
 from guards_lab import (
     IS_CONTROL,

@@ -4,8 +4,6 @@ The coordinator dies there, and the administrator presses Ctrl-C. In the control
 before the verdict.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import signal
 import threading

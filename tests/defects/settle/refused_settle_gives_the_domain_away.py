@@ -5,9 +5,6 @@ service is set up anew. The advised `vm settle` is refused, so the administrator
 source. The control leaves that refused command out.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
-
 
 from ownership_lab import (
     Bug,

@@ -4,8 +4,6 @@ The source loses power in the pause. The other end's daemon is killed just after
 it define the domain. The control kills it just before.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import threading
 

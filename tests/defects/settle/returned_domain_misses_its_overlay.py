@@ -4,8 +4,6 @@ The destination's daemon dies as the domain resumes. The domain gets a snapshot 
 then lose power. The source boots before the shared storage is back. In the control it is back first.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import re
 

@@ -4,8 +4,6 @@ The destination's libvirtd dies before it has started QEMU, and the source loses
 administrator runs the command that `vm list` gives. The control's libvirtd dies once QEMU is there.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import sys
 

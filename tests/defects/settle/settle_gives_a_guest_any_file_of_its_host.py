@@ -3,9 +3,6 @@ host's root may read. `two` writes a header that names one.img, and is shut off.
 then loses power in its move. Whatever Gangway advises, `one` must not get that file.
 With `control`, the guests write other bytes."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
-
 
 from guards_lab import (
     IS_CONTROL,

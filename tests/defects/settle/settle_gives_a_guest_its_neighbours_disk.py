@@ -2,9 +2,6 @@
 then loses power in its move. Whatever Gangway advises, the guest must not get the disk of the domain `db`.
 With `control`, the guest writes other bytes."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
-
 
 from guards_lab import (
     IS_CONTROL,

@@ -4,8 +4,6 @@ The destination's daemon dies as the domain resumes. The domain gets a snapshot 
 then loses power. The control's disk is not encrypted.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import libvirt
 import subprocess

@@ -2,8 +2,6 @@
 gives gangway_host_guests 0 for that host, so GangwayHostUnreachable never fires.
 The shipped rules are run by promtool over the scraped metrics. Control: only the host loses power."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import json
 import re

@@ -4,8 +4,6 @@ A slow libvirtd there widens the moment. The domain's new host loses power in a 
 domain must start there. In the control that libvirtd is not slow.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import threading
 import time

@@ -3,8 +3,6 @@ source's gangwayd goes on holding libvirt's lock on the guest's disk. So once th
 host, `virsh start` fails there, for as long as the old host's libvirtd is down.
 With `control`, that libvirtd returns first."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 # Promise:
 

@@ -1,8 +1,6 @@
 """db-2 runs on r02-h01, whose daemon is down. A new coordinator has never had that host's list, takes
 r02 for free of the group, and moves db-1 there. Control: the coordinator does not change."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within
 

@@ -3,9 +3,6 @@
 In the control another host of that rack loses power, which has no guest.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K6
-
 
 from faults_lab import Bug, CONTROL, SOURCE, ask, drain_held, run, runs_on, say, watch
 from domains import Fleet

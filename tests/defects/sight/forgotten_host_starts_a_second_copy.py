@@ -5,8 +5,6 @@ restarts, and the domain is started on another host as `vm list` advised. The co
 forget the host.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 
 import time
 

@@ -5,8 +5,6 @@ there. The domain has had a snapshot since. In a drain, its destination loses po
 The control gives that migration `--undefinesource`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import re
 

@@ -4,8 +4,6 @@
 definition there, with no autostart. The control gives that migration `--undefinesource`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import time
 

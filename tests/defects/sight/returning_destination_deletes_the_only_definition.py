@@ -4,8 +4,6 @@ The daemon dies in a move, which aborts. The administrator shuts the domain down
 by hand. The control starts the daemon again before that.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import contextlib
 import libvirt

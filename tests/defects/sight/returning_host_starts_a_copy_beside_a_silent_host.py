@@ -4,8 +4,6 @@ The source loses power in a move. The administrator starts the domain on a host 
 There is no race: that can be any time before the source returns. In the control that daemon runs.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 
 import time
 

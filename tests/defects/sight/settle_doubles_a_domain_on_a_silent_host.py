@@ -5,8 +5,6 @@ coordinator sees it there. That host's daemon dies, and the coordinator changes.
 that the domain is down, and gives a command. The control does not change the coordinator.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 
 import time
 

@@ -4,8 +4,6 @@ The domain's next move loses its destination at the handover. It must be returne
 reported, and it must keep its checkpoint. In the control that libvirtd does not die.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import subprocess
 

@@ -50,6 +50,17 @@ bool is_tidying_up(const Records& records, const std::string& host, const std::s
   });
 }
 
+// A source lists no move file while its daemon still runs the move. But its copy is only a spare.
+Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, const Moves& moves) {
+  Holders holders = holders_of(uuid, survey);
+  for (const UnsettledMove& move : moves) {
+    const std::optional<Listing>& listing = survey.of(move.record.source()).listing;
+    if (move.kind == kUncommitted && listing && fence_of(*listing, uuid) == nullptr)
+      holders = holders.without({move.record.source()});
+  }
+  return holders;
+}
+
 // One domain, as one survey shows it. The keeper has answered.
 struct Settlement {
   bool holds_only_copy() const;
@@ -68,7 +79,7 @@ struct Settlement {
   const std::string& name = request.name();
   const std::string& keeper = request.host();
   const Listing& listing = *survey.of(keeper).listing;
-  const Holders holders = holders_of(uuid, survey);
+  const Holders holders = holders_but_spares(uuid, survey, moves);
   proto::DefineDomain order{};
 };
 

@@ -7,6 +7,7 @@
 #include "control/reconciler.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
+#include "control/requests/route_checks.h"
 #include "control/reserves.h"
 #include "control/staging/record.h"
 #include "ledger/server/disputes.h"
@@ -29,35 +30,6 @@ void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& 
   throw Error(Error::kConflict,
               "{} could not be switched off: {}; drain fewer control hosts at a time",
               listed(drain.places()), reason);
-}
-
-// A coordinator that has not heard from a host lists none of its domains. They may still run, so a
-// return must not call them gone.
-void check_missing_guests_have_gone(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  std::map<std::string, const proto::MoveRecord*> last_moves;
-  for (const ledger::Route& route : drain.routes()) {
-    if (cluster.records.guest(route.guest()) == nullptr)
-      last_moves[route.guest()] = &proto::MoveRecord::default_instance();
-  }
-  if (last_moves.empty()) return;
-  for (const auto& [name, stored] : cluster.ledger.moves.all()) {
-    const auto last = last_moves.find(stored.record.guest());
-    if (last != last_moves.end() &&
-        stored.record.handed_over_unix_ms() > last->second->handed_over_unix_ms()) {
-      last->second = &stored.record;
-    }
-  }
-  for (const auto& [guest, move] : last_moves) {
-    const std::string& host = move->destination();
-    if (!move->has_domain() || cluster.ledger.hosts.find(host) == nullptr ||
-        cluster.inventory.knows(host) || cluster.fencing.is_known_off(host)) {
-      continue;
-    }
-    throw Error(Error::kConflict,
-                "{0} went to {1}, which has not said what it runs; bring that host back, or run "
-                "`gangway host confirm-off {1}` if it has lost power, or leave out --return",
-                guest, host);
-  }
 }
 
 // Returns the drain that a request with this id has joined or started; nothing if there is none.
@@ -111,6 +83,10 @@ std::string raise_max_pause(proto::Gang& gang, uint64_t microseconds) {
 std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
     if (drain.state() == state) return std::string();
+    if (drain.state() == State::PAUSED && drain.paused_unix_ms() != 0)
+      drain.set_paused_ms(drain.paused_ms() +
+                          std::max<int64_t>(0, unix_ms() - drain.paused_unix_ms()));
+    drain.set_paused_unix_ms(state == State::PAUSED ? unix_ms() : 0);
     drain.set_state(state);
     return done;
   };
@@ -200,7 +176,10 @@ void DrainApi::check_may_say(const api::Drain& progress) const {
   throw Error(Error::kUnknown, "the store has only just been found, and hosts may yet dispute it");
 }
 
-Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string actor) {
+Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::string actor,
+                                           std::string holder, std::function<void()> check_wanted) {
+  const Names homes(request.return_to().begin(), request.return_to().end());
+  const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   if (request.places().empty()) co_await reconciler->cluster.await_polled();
@@ -209,11 +188,14 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
+  uncordon.check();
+  resolve_deadline(request);
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
+  co_await check_guests_in_place_run(reconciler->cluster, drain);
   co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0) {
-    const api::Plan plan = co_await plan_drain(request);
+    const api::Plan plan = co_await plan_drain(request, holder);
     if (!plan.deadline_obstacle().empty()) {
       throw Error(Error::kConflict,
                   "the drain would take about {}, and no cap of its own makes that {}: {}",
@@ -244,18 +226,21 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     id = drain_of_request(records_, drain, request);  // another with its id may have overtaken it
     if (!id.empty()) return {};
+    check_wanted();
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
-      // Without a write there would be no event, by which a repeat finds the drain.
-      if (same == nullptr || !records_.place(place).cordoned() || request.request_id() != 0)
-        stage_cordon(records_, transaction, place, /*cordoned=*/true);
+      if (holder == ledger::kRoll) {
+        stage_place(
+            records_, transaction, place,
+            ledger::retake_cordon_for_roll(records_.place(place), ledger_.cache.revision()));
+      } else {
+        stage_cordon(records_, transaction, place, holder);
+      }
     }
-    const Names homes(request.return_to().begin(), request.return_to().end());
-    check_cordons(records_, homes, /*cordoned=*/false);
-    for (const auto& place : homes) stage_cordon(records_, transaction, place, /*cordoned=*/false);
+    uncordon.stage(transaction);
     id = (same != nullptr ? same : &drain)->gang().id();
     Event event{actor, "drain", listed(subjects_of(drain)), id, describe_start(drain)};
     if (same == nullptr) {
@@ -271,6 +256,13 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
       ledger_.drains.put(transaction, id, revision, record);
       return event;
     }
+    // A repeat finds the drain by this event.
+    const auto is_cordoned = [&](const std::string& place) {
+      return records_.place(place).cordoned();
+    };
+    if (request.request_id() == 0 && homes.empty() &&
+        std::ranges::all_of(drain.places(), is_cordoned))
+      return {};
     event.kind = homes.empty() ? "cordon" : "uncordon";
     event.text = homes.empty() ? "takes no more guests" : "takes guests again";
     event.request_id = request.request_id();
@@ -280,14 +272,18 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   co_return co_await confirmed_progress(id);
 }
 
-Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
+Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view holder) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   request.clear_request_id();  // a plan never has the id of a drain
   co_await cluster.await_polled();
+  resolve_deadline(request);
+  const Names homes(request.return_to().begin(), request.return_to().end());
+  Uncordon(records_, homes, {.holder = std::string(holder), .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   check_missing_guests_have_gone(cluster, drain);
   const Time asked = now();
+  co_await check_guests_in_place_run(cluster, drain);
   co_await cluster.quorum.refresh_for(drain, asked);
   check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);

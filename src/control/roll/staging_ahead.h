@@ -17,4 +17,7 @@ Names visitors_of(const Records& records, const proto::DrainRecord& staging);
 // Cancels the stagings that no drain has adopted.
 Task<> cancel_stagings(Coordinator& coordinator, api::Roll roll, std::string actor);
 
+// Sets `waiting_for` of the next racks, if no rack is done into which they could be staged.
+void explain_lack_of_staging(api::Roll& roll);
+
 }  // namespace gangway::control

@@ -140,6 +140,40 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     assert boots(lab, "web") == 1 and resumes_on(lab, "web", SOURCE) == before
 
 
+def test_a_host_that_was_confirmed_off_starts_its_domain_only_once_all_others_have_answered(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with drain_held(lab, "web", "paused") as (drain, _, end):
+        fleet.cut_power(SOURCE, confirm=False)
+    lab.gangway("host", "confirm-off", SOURCE)
+    drain.wait(120)
+    (third,) = set(DESTINATIONS) - {end}
+    lab.command("strike", "kill", third)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(SOURCE)
+    wait_for(lambda: f"may have it ({third})" in lab.vms().get("web", {}).get("last_error", ""))
+    assert third in lab.gangway("vm", "settle", "web", "--on", SOURCE, status=1).stderr
+    assert fleet.copy(SOURCE, "web") == Copy("shut off", True, True)
+    lab.gangway("vm", "settle", "web", "--on", SOURCE, "--ignore-silent-hosts")
+    assert fleet.copy(SOURCE, "web") == Copy("running", True, True)
+
+
+def test_a_loser_keeps_a_definition_that_others_have_put_in_the_place_of_the_moves(lab):
+    fleet = Fleet(lab)
+    domain = start(lab, fleet, "web")
+    with drain_held(lab, "web", "paused") as (drain, _, end):
+        lab.command("strike", "kill", end)
+        lab.gangway("drains", "cancel")
+    wait_for(lambda: move_files(lab) == {end})
+    domain.destroy()
+    fleet.connection(end).defineXML(domain.XMLDesc())
+    domain.undefine()
+    lab.command("undo", "kill")
+    wait_for(lambda: "vm settle" in lab.vms().get("web", {}).get("last_error", ""))
+    lab.gangway("vm", "settle", "web", "--on", end)
+    assert fleet.wait_until_at_rest("web", Copy("shut off", True, False)) == end
+
+
 def test_a_destination_that_is_killed_in_prepare_keeps_nothing(lab):
     fleet = Fleet(lab)
     start(lab, fleet, "web", autostart=True)

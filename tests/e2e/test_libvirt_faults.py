@@ -17,6 +17,7 @@ from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.events import Events
 from gangway_lab.layout import read_lines
 from harness import needs_root, wait_for
+from test_domain_settling import advice_in
 from virt import (
     FENCED,
     Observer,
@@ -226,6 +227,9 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
                 lab.command("strike", "kill-libvirtd", SOURCE)
                 lab.command("undo", "kill-libvirtd")
         status = move.drain.wait(300)
+        if disk == "own-disk" and any(event["kind"] == "returned" for event in lab.events(GUEST)):
+            refusal = lab.gangway("vm", "settle", GUEST, "--on", SOURCE, status=1).stderr
+            lab.gangway(*advice_in(refusal))
         states = ("running", "shut off") if may_stop else ("running",)
         host, state = observer.wait_until_in_one_place(autostart=True, states=states)
         if (fault, host) == ("power-loss", struck):  # libvirt would have started it there

@@ -1,6 +1,7 @@
 #include "control/drain/closer.h"
 
 #include "control/controllers/domain_troubles.h"
+#include "control/drain/inactive_domains.h"
 #include "control/drain/progress.h"
 #include "control/drain/resend_counter.h"
 
@@ -21,12 +22,17 @@ constexpr Duration kFirstHostsPoll = 5ms;  // mostly only a notice is still on i
 constexpr Duration kHostsPollInterval = 100ms;
 constexpr Duration kNovaPollInterval = 1s;
 
+bool awaits_administrator(const proto::MoveRecord* move) {
+  return move->domain().wait().cause() == proto::Verdict::Wait::DISKS;
+}
+
 // A host that fencing has just switched off may be back in a moment. That is worth waiting for,
 // unless the drain cannot succeed anyway.
 bool is_wait_in_vain(const DrainState& state, const SafetyEvidence& evidence) {
   const ClusterView& cluster = state.cluster;
   return std::ranges::any_of(evidence.survey.answers, [&](const auto& each) {
     const auto& [host, answer] = each;
+    if (std::ranges::any_of(cluster.records.unsettled_on(host), awaits_administrator)) return true;
     return answer.kind == HostAnswer::kOff && !cluster.fencing.stays_off(host) &&
            (cluster.ledger.power.revision(host) <= state.record.started_after() ||
             !why_a_domain_is_left(cluster, state.record).empty() ||

@@ -6,6 +6,7 @@
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/copy_comparison.h"
 #include "control/drain/definitions.h"
+#include "control/drain/inactive_domains.h"
 #include "control/drain/routes.h"
 #include "control/drain/safety.h"
 #include "control/drain/shutdowns.h"

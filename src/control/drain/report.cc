@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/drain/inactive_domains.h"
 #include "control/drain/routes.h"
 #include "control/staging/record.h"
 

@@ -9,8 +9,6 @@
 namespace gangway::control {
 namespace {
 
-constexpr size_t kMaxInactive = 500;  // they go into a drain's record
-
 std::string why_in_use(const ClusterView& cluster, const std::string& host,
                        const SafetyEvidence& evidence, const Names& stopping) {
   const HostAnswer& answer = evidence.survey.of(host);
@@ -89,24 +87,6 @@ Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
       evidence.unanswered.insert(host);
   }
   co_return evidence;
-}
-
-std::vector<std::string> inactive_domains(const ClusterView& cluster,
-                                          const proto::DrainRecord& drain,
-                                          std::vector<std::string> earlier) {
-  for (const std::string& host : cluster.records.hosts_in(drain)) {
-    const Listing& listing = cluster.inventory.listing(host);
-    if (listing.digest == 0) continue;
-    std::erase_if(earlier, [&](const std::string& each) { return each.ends_with(" on " + host); });
-    Names names;
-    for (const auto& [uuid, domain] : listing.domains) {
-      if (!listing.has_process_of(uuid)) names.insert(domain.name);
-    }
-    for (const std::string& name : names) {
-      if (earlier.size() < kMaxInactive) earlier.push_back(fmt::format("{} on {}", name, host));
-    }
-  }
-  return earlier;
 }
 
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {

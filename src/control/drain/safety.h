@@ -49,10 +49,4 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
 // By host: the revision at which the last drain that left it empty has ended.
 std::map<std::string, etcd::Revision> last_emptied(const Records& records);
 
-// The domains that are shut off on a drain's hosts, as in api::Drain. What `earlier` has of a host
-// stays, unless that host has given its list.
-std::vector<std::string> inactive_domains(const ClusterView& cluster,
-                                          const proto::DrainRecord& drain,
-                                          std::vector<std::string> earlier = {});
-
 }  // namespace gangway::control

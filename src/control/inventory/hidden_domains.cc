@@ -1,22 +1,17 @@
 #include "control/inventory/hidden_domains.h"
 
-#include "proto/api.pb.h"
+#include "control/drain/safety.h"
 
 namespace gangway::control {
 namespace {
 
 bool was_emptied(const Records& records, const std::string& host) {
-  const auto has_emptied_it = [&](const auto& entry) {
-    const auto& [drain, revision] = entry.second;
-    const auto has_kept_out = [&](const std::string& place) {
-      return records.place(place).cordoned() && records.place(place).cordoned_after() <= revision;
-    };
-    api::Drain summary;
-    return records.covers(drain, host) &&
-           (has_kept_out(host) || has_kept_out(records.rack_of(host))) &&
-           summary.ParseFromString(drain.summary()) && summary.safe_to_switch_off();
-  };
-  return std::ranges::any_of(records.ledger.drains.all(), has_emptied_it);
+  if (!records.cordoned(host)) return false;
+  const etcd::Revision emptied = last_emptied(records)[host];
+  return std::ranges::any_of(
+      std::array{host, records.rack_of(host)}, [&](const std::string& place) {
+        return records.place(place).cordoned() && records.place(place).cordoned_after() < emptied;
+      });
 }
 
 }  // namespace

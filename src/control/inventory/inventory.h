@@ -9,8 +9,9 @@ namespace gangway::control {
 // The coordinator's copy of the hosts' inventories. It fetches one whenever its digest changes, and
 // lists the active domains in Records. Each term starts with none. Loop only.
 //
-// It is a hint for lists, room and plans, and never a reason to start or stop a domain. A silent
-// host's last list stays until that host reboots, or is confirmed off. See journal/inventory.md.
+// It is a hint for lists, room and plans, and tools/check-layers keeps it from code that acts. A
+// silent host's last list stays until that host reboots, or is confirmed off. See
+// journal/inventory.md.
 class Inventory {
  public:
   Inventory(Records& records, LeaderTerm& term, RackLinks& racks, const Fencing& fencing)
@@ -40,10 +41,6 @@ class Inventory {
   const Listing& listing(const std::string& host) const { return value_at(hosts_, host).listing; }
   // Why its last answer was of no use, or empty.
   const std::string& error(const std::string& host) const { return value_at(hosts_, host).error; }
-  // Whether it has answered a question that was asked at that time or later.
-  bool has_answered(const std::string& host, Time since) const {
-    return value_at(hosts_, host).asked >= since;
-  }
   // Whether its list is from before the last change of a verdict on this domain.
   bool is_outdated_about(const std::string& host, const std::string& uuid) const {
     return value_at(hosts_, host).judged_at.contains(uuid);

@@ -53,11 +53,16 @@ Task<> Nova::find_tasks(std::vector<std::string> hosts, NovaTasks& tasks) {
 Task<NovaTasks> find_nova_tasks(ClusterView& cluster, Names hosts) {
   if (!cluster.nova) co_return NovaTasks();
   co_await cluster.inventory.await_loaded();
+  NovaTasks unlisted;
+  for (const std::string& host : hosts) {
+    if (!cluster.inventory.knows(host) && !cluster.fencing.is_known_off(host))
+      unlisted[host] = host + " to say whether it is one of Nova's hosts";
+  }
   std::erase_if(hosts, [&](const std::string& host) {
     return cluster.inventory.listing(host).nova.host().empty() ||
            cluster.fencing.is_known_off(host);
   });
-  if (hosts.empty()) co_return NovaTasks();
+  if (hosts.empty()) co_return unlisted;
   struct Answer {
     NovaTasks tasks;
     std::optional<Error> error;
@@ -75,6 +80,7 @@ Task<NovaTasks> find_nova_tasks(ClusterView& cluster, Names hosts) {
   const std::string cause = answer->error ? excerpt(answer->error->what()) : "it has not answered";
   for (const std::string& host : hosts)
     tasks.try_emplace(host, fmt::format("OpenStack to say what needs {} ({})", host, cause));
+  tasks.merge(unlisted);
   co_return tasks;
 }
 

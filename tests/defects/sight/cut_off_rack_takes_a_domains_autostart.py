@@ -4,6 +4,8 @@ A slow libvirtd there widens the moment. The domain's new host loses power in a 
 domain must start there. In the control that libvirtd is not slow.
 """
 
+# Slow: it waits for a libvirtd that hangs.
+
 
 import threading
 import time

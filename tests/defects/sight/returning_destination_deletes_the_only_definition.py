@@ -4,6 +4,8 @@ The daemon dies in a move, which aborts. The administrator shuts the domain down
 by hand. The control starts the daemon again before that.
 """
 
+# Slow: it waits 40 s for a move file that rightly stays.
+
 
 import contextlib
 import libvirt

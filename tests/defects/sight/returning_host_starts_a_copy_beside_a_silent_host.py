@@ -4,6 +4,8 @@ The source loses power in a move. The administrator starts the domain on a host 
 There is no race: that can be any time before the source returns. In the control that daemon runs.
 """
 
+# Slow: it waits 30 s for a move file that rightly stays.
+
 
 import time
 

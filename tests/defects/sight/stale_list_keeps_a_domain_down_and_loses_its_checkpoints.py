@@ -4,6 +4,8 @@ The domain's next move loses its destination at the handover. It must be returne
 reported, and it must keep its checkpoint. In the control that libvirtd does not die.
 """
 
+# Slow: it waits 30 s for a return that rightly does not come.
+
 
 import subprocess
 

@@ -130,7 +130,8 @@ Task<> SimulatedRacks::settle(std::string host) {
     const auto domain = std::ranges::find_if(domains, [&](const auto& entry) {
       return ledger::answers_to(entry.second.definition(), move.guest());
     });
-    if (domain != domains.end() && verdict == ledger::Verdict::kWonShutOff)
+    if (domain != domains.end() && verdict == ledger::Verdict::kWonShutOff &&
+        !record->verdict().award().as_it_is())
       domain->second.set_state(proto::Inventory::Domain::SHUT_OFF);
     if (domain != domains.end() && verdict == ledger::Verdict::kLost) domains.erase(domain);
     std::erase_if(libvirt(host).fences, [&](auto& fence) { return fence.move() == move.id(); });

@@ -115,6 +115,7 @@ Task<> DefinitionMoves::arrive(proto::TakeDefinition request, Call& call) {
   const Inventory::Claim claim = co_await domains_.prepare_to_arrive(record);
   co_await domains_.fence_and_define(co_await domains_.file_from(record), std::move(files));
   co_await call.connection->call<proto::Done>(proto::CheckDefinition());
+  co_await domains_.check_still_defined(record);
 
   proto::ChangeGuest handover;
   handover.set_guest(request.guest());

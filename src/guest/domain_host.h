@@ -94,6 +94,19 @@ class DomainHost {
   };
   virtual State state_of(const proto::LibvirtDomain& domain, const Path& directory) = 0;
 
+  // At the source, before the move is opened. Adds to `saved` what takes too long for a list.
+  virtual void prepare_to_leave(const std::string& /*uuid*/, proto::SavedDomain& /*saved*/) {}
+
+  // Undefines this host's own definition of a domain that is about to arrive.
+  struct Displaced {
+    std::string kept;            // as undefine() returns
+    std::shared_ptr<void> hold;  // keep it for as long as the arrival runs
+  };
+  virtual Displaced displace(const std::string& uuid) { return {undefine(uuid), {}}; }
+  // Defines that again, unless the move has brought another. It does nothing while the domain is
+  // arriving or has a move file. With an empty UUID, it does so for all that have no hold.
+  virtual void restore_displaced(const std::string& /*uuid*/) {}
+
   // Defines a domain that is kArriving, and syncs that. It does nothing for a transient one.
   // Another host has written `saved`, so it is checked first.
   virtual void define_arrival(const proto::LibvirtDomain& domain,
@@ -110,7 +123,8 @@ class DomainHost {
   // For an arrival that has ended and never ran: removes its definition, if it has one, and the
   // files that were made for it. It keeps no copy, and syncs.
   virtual void discard_arrival(const proto::LibvirtDomain& domain, const Path& directory) = 0;
-  // Those that receive() has left: of one domain, or of all if the UUID is empty.
+  // Those that receive() has left: of one domain, or of all if the UUID is empty. It then does
+  // restore_displaced().
   virtual void remove_placeholders(const std::string& /*uuid*/) {}
   // For a stopped domain that this host keeps: removes what its moves have left beside its disks.
   // It does not throw.

@@ -138,7 +138,11 @@ def test_a_hosts_old_definition_and_managed_save_are_set_aside(lab):
     (image,) = (state_dir(lab, host) / "qemu/save").iterdir()
     assert image.name in wait_for(lambda: events(lab, "redefined", "saved"))[0]["text"]
     host = fleet.running()["transient"]
-    assert fleet.copy(host, "transient") == Copy("running", False, False)
+    assert fleet.copy(host, "transient") == Copy("running", True, False)
+    assert disk_of(fleet.domain(host, "transient")) == overlay
+    wait_for(lambda: not move_files(lab))
+    fleet.domain(host, "transient").destroy()
+    fleet.domain(host, "transient").create()
     assert disk_of(fleet.domain(host, "transient")) == overlay
 
 

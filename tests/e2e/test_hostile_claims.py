@@ -146,9 +146,15 @@ def test_a_domain_gets_neither_what_another_has_left_nor_any_size_that_it_names(
     fleet.connection(HOSTILE).defineXML(heir("moved").replace(">32<", ">1048576<"))  # next boot
     fleet.start(HOSTILE, "honest", autostart=True)
     fleet.wait_until_listed({"moved": HOSTILE, "honest": HOSTILE})
+    for options in ["--dry-run"], []:
+        assert "of its next boot" in " ".join(fleet.drain("r01", *options, status=3).split())
+    assert fleet.copies("moved") == {HOSTILE: Copy("running", True, True)}
+    fleet.connection(HOSTILE).defineXML(heir("moved"))
+    wait_for(lambda: lab.start_drain("r01", "--dry-run").wait(60) == 0)
     fleet.drain("r01")
-    found = {"size": fleet.copy(VICTIM, "moved").autostart, "moved": has_inherited("moved")}
-    assert fleet.copy(VICTIM, "honest") == Copy("running", True, True)
+    found = {"moved": has_inherited("moved")}
+    for name in "moved", "honest":
+        assert fleet.copy(VICTIM, name) == Copy("running", True, True)
 
     fleet.start(HOSTILE, "planted", f"<uuid>{uuids['planted']}</uuid>")
     forge_saved_definitions(lab, fleet, {"planted": heir("planted")})

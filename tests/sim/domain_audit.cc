@@ -62,7 +62,7 @@ void check_write(const std::string& key, const std::string& before, const std::s
   const std::string& uuid = move.domain().definition().libvirt().uuid();
   require(!libvirtd(machine_named(move.destination())).unsynced.contains(uuid) &&
               the_store().entries.contains(
-                  "~/domains/" + ledger::unique_name(move.domain().definition().libvirt())),
+                  ledger::saved_domain_key(move.domain().definition().libvirt())),
           "promise 4: {} is committed before it is saved", move.guest());
 }
 

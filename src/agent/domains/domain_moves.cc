@@ -1,5 +1,7 @@
 #include "agent/domains/domain_moves.h"
 
+#include <absl/strings/numbers.h>
+
 #include "agent/nova/nova_host.h"
 #include "ledger/rules/domains.h"
 
@@ -7,6 +9,15 @@ namespace gangway::agent {
 
 using guest::DomainHost;
 using ledger::Verdict;
+
+namespace {
+
+std::string why_no_boot(uint64_t bytes) {
+  return fmt::format("has no room for the {} of its next boot, which its autostart would begin",
+                     format_bytes(bytes));
+}
+
+}  // namespace
 
 Task<proto::GuestRecord> confirm_arrival(ledger::FencedLedgerClient& ledger, std::string guest,
                                          MoveId move, std::string source) {
@@ -50,6 +61,8 @@ Task<DomainMoves::Leaving> DomainMoves::prepare_to_leave(proto::MoveOrder order,
   definition.set_name(order.guest());
   if (ledger::has_driver(definition))
     leaving.nova = co_await parts_.nova->prepare_to_leave(order, leaving.found.saved);
+  co_await parts_.libvirt.run(
+      [&](DomainHost& host) { host.prepare_to_leave(order.uuid(), leaving.found.saved); });
   co_return leaving;
 }
 
@@ -95,7 +108,7 @@ Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& 
   const proto::LibvirtDomain& domain = record.definition().libvirt();
   auto claim = co_await claim_unfenced(record.definition().name(), domain.uuid());
   const Path directory = parts_.guests.directory_of(instance_made_by(MoveId{record.move().id()}));
-  const std::string kept = co_await parts_.libvirt.run([&](DomainHost& host) {
+  const DomainHost::Displaced displaced = co_await parts_.libvirt.run([&](DomainHost& host) {
     host.remove_placeholders(domain.uuid());
     // A list of all domains would wait for each that libvirt is starting.
     for (const std::string& unmet :
@@ -106,12 +119,15 @@ Task<Inventory::Claim> DomainMoves::prepare_to_arrive(const proto::GuestRecord& 
     const DomainHost::State own = host.state_of(domain, directory);
     if (own.motion != DomainHost::Motion::kShutOff)
       throw Error(Error::kConflict, "{} already has a domain {}", self_.host, domain.name());
-    return own.is_defined ? host.undefine(domain.uuid()) : "";  // as `replace-definitions` allows
+    // The need `vacant` is met only if `replace-definitions` allows this.
+    return own.is_defined ? host.displace(domain.uuid()) : DomainHost::Displaced();
   });
-  if (!kept.empty()) {
-    parts_.notices.add(
-        record.definition().name(), "redefined",
-        "it comes here with its own definition; this host's earlier one is in " + kept);
+  if (!displaced.kept.empty()) {
+    claim = std::make_shared<std::array<Inventory::Claim, 2>>(std::array{claim, displaced.hold});
+    parts_.notices.add(record.definition().name(), "redefined",
+                       "it is coming here. Unless it arrives with its own definition, this host's "
+                       "earlier one is put back; that is in " +
+                           displaced.kept);
   }
   co_await parts_.guests.adopt_rest(domain.uuid());
   if (const auto earlier = parts_.guests.domain(domain.uuid())) {
@@ -150,6 +166,23 @@ Task<> DomainMoves::fence_destination(proto::MoveFile file) {
   co_await fence(file);
   co_await parts_.libvirt.run(
       [&](DomainHost& host) { host.define_arrival(file.guest().libvirt(), file.saved()); });
+  co_await check_size_of_next_boot(file);
+}
+
+// Another host has chosen that size, and an autostart would not look at the room.
+Task<> DomainMoves::check_size_of_next_boot(const proto::MoveFile& file) {
+  if (!file.saved().autostart() && !file.saved().autostart_once()) co_return;
+  const uint64_t bytes = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.memory_of_next_boot(file.guest().libvirt().uuid()); });
+  if (bytes > file.guest().memory_bytes() + parts_.guests.room())
+    throw Error(Error::kNoRoom, "{} {}", self_.host, why_no_boot(bytes));
+}
+
+std::string DomainMoves::why_unmet(std::string_view need) const {
+  uint64_t bytes = 0;
+  const bool is_of_boot =
+      need.starts_with("boot ") && absl::SimpleAtoi(std::string(need.substr(5)), &bytes);
+  return is_of_boot && bytes > parts_.guests.room() ? why_no_boot(bytes) : "";
 }
 
 Task<> DomainMoves::remove_placeholder(std::string uuid) {
@@ -164,6 +197,12 @@ Task<> DomainMoves::end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adop
          co_await try_await(parts_.libvirt.run(end))) {
     co_await sleep(1s);
   }
+}
+
+Task<> DomainMoves::keep_restoring_displaced() {
+  constexpr Duration kInterval = 5s;
+  const auto restore = [](DomainHost& host) { host.restore_displaced(""); };
+  for (;; co_await sleep(kInterval)) co_await try_await(parts_.libvirt.run(restore));
 }
 
 // ---- A domain that is shut off
@@ -190,6 +229,15 @@ Task<DomainHost::DefinitionLock> DomainMoves::lock_unchanged(const Leaving& leav
 Task<> DomainMoves::fence_and_define(proto::MoveFile file, proto::DomainFiles files) {
   co_await fence(file);
   co_await parts_.libvirt.run([&](DomainHost& host) { host.define_shut_off(file, files); });
+  co_await check_size_of_next_boot(file);
+}
+
+Task<> DomainMoves::check_still_defined(const proto::GuestRecord& record) {
+  const Path directory = parts_.guests.directory_of(instance_made_by(MoveId{record.move().id()}));
+  const DomainHost::State state = co_await parts_.libvirt.run(
+      [&](DomainHost& host) { return host.state_of(record.definition().libvirt(), directory); });
+  if (!state.is_defined)
+    throw Error(Error::kConflict, "somebody undefined it on {} during its move", self_.host);
 }
 
 // ---- Both
@@ -223,6 +271,8 @@ Task<bool> DomainMoves::settle_files(std::string guest) {
       if (parts_.files.find(uuid) == nullptr) continue;
     }
     if (error) throw Error(*error);
+    const auto restore = [&only = uuid](DomainHost& host) { host.restore_displaced(only); };
+    if (is_gone && file.source() != self_.host) co_await try_await(parts_.libvirt.run(restore));
     is_settled &= is_gone;
   }
   co_return is_settled;

@@ -37,6 +37,8 @@ class DomainMoves {
   // Throws if the destination's definition is out of date.
   Task<> check_unchanged(const Leaving& leaving);
 
+  // As DomainHost::check_needs(), for the need that depends on this host's room.
+  std::string why_unmet(std::string_view need) const;
   // `record` has the move.
   Task<Inventory::Claim> prepare_to_arrive(const proto::GuestRecord& record);
   Task<proto::MoveFile> file_from(const proto::GuestRecord& record);  // it asks the store
@@ -44,6 +46,9 @@ class DomainMoves {
   Task<> remove_placeholder(std::string uuid);  // of an arrival that has failed
   // For a daemon that starts. The last may have died between Prepare and the move file.
   Task<> end_unfenced_arrival(std::shared_ptr<guest::LocalGuest> adopted);
+  // Puts back the definitions that arrivals have displaced, if a crash or an error has left that
+  // undone. It needs no lock, and never returns.
+  Task<> keep_restoring_displaced();
 
   // For a domain that is shut off: see agent/definition_moves.h.
   Task<proto::GuestDefinition> describe_shut_off(std::string uuid);
@@ -54,6 +59,8 @@ class DomainMoves {
     parts_.locks[uuid] = std::move(lock);
   }
   Task<> fence_and_define(proto::MoveFile file, proto::DomainFiles files);
+  // Throws if somebody has undefined it here since.
+  Task<> check_still_defined(const proto::GuestRecord& record);
 
   // Ends this host's part in that guest's moves of which it has a file, as far as the ledger
   // allows. Returns false if one waits for its other end. Throws Error::kCorrupt if one waits for
@@ -67,6 +74,7 @@ class DomainMoves {
  private:
   Task<Inventory::Claim> claim_unfenced(std::string guest, std::string uuid);
   Task<> fence(proto::MoveFile file);
+  Task<> check_size_of_next_boot(const proto::MoveFile& file);
   Task<> end_move_without_file(proto::GuestRecord record);
 
   DomainParts& parts_;

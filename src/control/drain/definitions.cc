@@ -28,14 +28,15 @@ bool runs_transient(const Records& records, const std::string& host, const std::
   });
 }
 
-// A definition that a host which stays has too is only a spare, and is not moved.
+// A definition that a host which stays has too is only a spare, and is not moved. A host that is
+// cordoned or silent may never come back.
 std::vector<Domain> shut_off_domains(const ClusterView& cluster, const proto::DrainRecord& drain) {
   std::vector<Domain> domains;
   for (const std::string& host : cluster.records.hosts_in(drain)) {
     const Listing& listing = cluster.inventory.listing(host);
     for (const auto& [uuid, domain] : listing.domains) {
       const auto keeps_it = [&](const std::string& owner) {
-        return !cluster.records.covers(drain, owner) &&
+        return !cluster.records.covers(drain, owner) && cluster.takes_guests(owner) &&
                !runs_transient(cluster.records, owner, uuid);
       };
       if (!listing.has_process_of(uuid) &&
@@ -60,10 +61,13 @@ Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
   if (!cluster.records.has_libvirt(domain.host))
     throw Error(Error::kInvalid, "its host has no libvirt_uri in its configuration");
   for (const std::string& other : cluster.inventory.owners_of(domain.uuid)) {
+    if (other != domain.host) co_await cluster.inventory.look_at(other);
+  }
+  for (const std::string& other : cluster.inventory.owners_of(domain.uuid)) {
     if (runs_transient(cluster.records, other, domain.uuid))
       throw Error(Error::kInvalid, "{} runs it with no definition; `virsh define` it there", other);
     if (other != domain.host)
-      throw Error(Error::kConflict, "{} has a definition of it too; undefine one of them", other);
+      throw Error(Error::kInvalid, "{} has a definition of it too; undefine one of them", other);
   }
   proto::DescribeShutOff request;
   request.set_uuid(domain.uuid);
@@ -79,19 +83,20 @@ Task<proto::GuestDefinition> describe(ClusterView& cluster, Domain domain) {
   co_return guest;
 }
 
-// Those on which it could be started now come first, and then those with most memory to spare.
+// The hosts on which it could be started now. Those with most memory to spare come first.
 std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::DrainRecord& drain,
                                    const proto::GuestDefinition& guest,
                                    const Definitions::Given& given, const Names& failed) {
-  std::vector<std::tuple<bool, bool, double, std::string>> ranked;
+  std::map<std::string, double> gets;  // by host
+  for (const auto& [uuid, placed] : given) gets[placed.host] += placed.memory_bytes;
+  std::vector<std::tuple<bool, double, std::string>> ranked;
   for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
     if (!cluster.takes_guests(host) || cluster.records.covers(drain, host) ||
-        !stored.record.has_libvirt() || stored.record.memory_bytes() < guest.memory_bytes() ||
+        !stored.record.has_libvirt() || !cluster.fits(guest, host) ||
         !(drain.to().empty() || has(drain.to(), stored.record.rack()))) {
       continue;
     }
-    ranked.emplace_back(failed.contains(host), !cluster.fits(guest, host),
-                        1.0 * value_at(given, host) - cluster.free_memory(host), host);
+    ranked.emplace_back(failed.contains(host), gets[host] - cluster.free_memory(host), host);
   }
   std::ranges::sort(ranked);
   std::vector<std::string> hosts(std::min(ranked.size(), kMaxHostsAsked));
@@ -99,28 +104,65 @@ std::vector<std::string> hosts_for(const ClusterView& cluster, const proto::Drai
   return hosts;
 }
 
-// A host knows only the names that it has by now, so a dry run keeps `planned` too.
+// The hosts that must have no other member of its group, if it is to go to this one.
+Names hosts_too_near(const ClusterView& cluster, const std::string& group,
+                     const std::string& host) {
+  if (!cluster.is_exclusive(group)) return {};
+  if (!cluster.wants_separate_racks(group)) return {host};
+  Names rack = cluster.records.hosts_in(cluster.records.rack_of(host));
+  std::erase_if(rack, [&](const std::string& each) {
+    return !cluster.records.has_libvirt(each) || !cluster.racks.live(each);
+  });
+  return rack;
+}
+
+// Throws Error::kInvalid if the host does not meet them, and Error::kUnknown if it does not say.
+Task<> require_met(ClusterView& cluster, std::string host, std::vector<std::string> needs) {
+  const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
+  if (!unmet) throw Error(Error::kUnknown, "{} has not said whether it could run it", host);
+  for (const std::string& reason : *unmet) {
+    if (!reason.empty()) throw Error(Error::kInvalid, "no host could run it: {} {}", host, reason);
+  }
+}
+
+// Only a host knows the groups of its shut-off domains. It knows only the domains that it has by
+// now, so `given` has the others, and a dry run keeps `planned` too.
+Task<> place_on(ClusterView& cluster, std::string host, const proto::GuestDefinition& guest,
+                Definitions::Given& given, PlannedNames* planned) {
+  const proto::LibvirtDomain& domain = guest.libvirt();
+  const Names near = hosts_too_near(cluster, guest.group(), host);
+  const auto gets_another = [](const std::string& to, const char* what) {
+    return Error(Error::kInvalid, "no host could run it: {} is to get another domain of that {}",
+                 to, what);
+  };
+  for (const auto& [uuid, other] : given) {
+    if (uuid != domain.uuid() && other.group == guest.group() && near.contains(other.host))
+      throw gets_another(other.host, "group");
+  }
+  given[domain.uuid()] = {host, guest.group(), guest.memory_bytes()};  // others are choosing too
+  std::vector<std::string> needs = ledger::needs_to_ask(domain);
+  needs.push_back(ledger::need_of_name(domain));
+  co_await require_met(cluster, host, needs);
+  needs = {"apart " + guest.group()};
+  for (const std::string& each : near) {
+    if (!cluster.inventory.listing(each).domains.contains(domain.uuid()))
+      co_await require_met(cluster, each, needs);
+  }
+  if (planned != nullptr && !planned->emplace(host, domain.name()).second)
+    throw gets_another(host, "name");
+}
+
 Task<std::string> choose_host(ClusterView& cluster, std::vector<std::string> hosts,
                               proto::GuestDefinition guest, Definitions::Given& given,
                               PlannedNames* planned = nullptr) {
-  std::vector<std::string> needs = ledger::needs_to_ask(guest.libvirt());
-  needs.push_back(ledger::need_of_name(guest.libvirt()));
-  Error refusal(Error::kInvalid, "no permitted host with libvirt is live and large enough");
+  Error refusal(Error::kInvalid,
+                "no permitted host with libvirt is live and has room to start it{}",
+                cluster.is_exclusive(guest.group()) ? " apart from its group" : "");
   for (const std::string& host : hosts) {
-    given[host] += guest.memory_bytes();  // at once, since others are choosing too
-    auto unmet = co_await cluster.libvirt.ask_host(host, needs, kQuestionTimeout);
-    if (unmet && std::ranges::all_of(*unmet, &std::string::empty)) {
-      if (planned == nullptr || planned->emplace(host, guest.libvirt().name()).second)
-        co_return host;
-      unmet->emplace_back("is to get another domain of that name");
-    }
-    given[host] -= guest.memory_bytes();
-    if (!unmet) {
-      refusal = Error(Error::kUnknown, "{} has not said whether it could run it", host);
-    } else if (refusal.kind() == Error::kInvalid) {
-      refusal = Error(Error::kInvalid, "no host could run it: {} {}", host,
-                      *std::ranges::find_if_not(*unmet, &std::string::empty));
-    }
+    const auto error = co_await try_await(place_on(cluster, host, guest, given, planned));
+    if (!error) co_return host;
+    given.erase(guest.libvirt().uuid());
+    if (refusal.kind() == Error::kInvalid) refusal = *error;
   }
   throw Error(refusal);
 }
@@ -143,6 +185,10 @@ Task<DefinitionList> foresee_definitions(ClusterView& cluster, proto::DrainRecor
   for (const Domain& domain : domains)
     *list.Add() = entry_of(domain, "the dry run had no time for it");
   Definitions::Given given;
+  for (const auto& [host, name] : planned) {
+    if (const proto::GuestRecord* guest = cluster.records.guest(name))
+      given[name] = {host, guest->definition().group(), guest->definition().memory_bytes()};
+  }
   co_await for_each_index(domains.size(), kAtOnce, [&](size_t i) -> Task<> {
     if (now() > deadline) co_return;
     try {

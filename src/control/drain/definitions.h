@@ -28,7 +28,12 @@ class Definitions {
     std::string host, uuid, name;
     auto operator<=>(const Domain&) const = default;
   };
-  using Given = std::map<std::string, uint64_t>;  // by host: the memory of the domains that it gets
+  // Where this drain sends a domain. Its destination may not have it yet.
+  struct Placed {
+    std::string host, group;
+    uint64_t memory_bytes = 0;
+  };
+  using Given = std::map<std::string, Placed>;  // by UUID
 
  private:
   Task<> move_all(std::vector<Domain> domains);

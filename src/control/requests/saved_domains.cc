@@ -15,33 +15,50 @@ using nlohmann::json;
 
 constexpr size_t kMaxXmlBytes = kMiB;
 
-Task<std::optional<proto::SavedDomain>> read(ledger::Ledger& ledger, std::string name) {
-  const std::string key = ledger::saved_domain_key(name);
+Task<std::optional<proto::SavedDomain>> read(ledger::Ledger& ledger, std::string key) {
   etcd::Outcome outcome = co_await ledger.lineage.transact({.expect = {{key, 0}}});
   if (outcome.found[key].value.empty()) co_return std::nullopt;
   proto::SavedDomain saved;
   if (!net::parse_from_peer(outcome.found[key].value, saved))
-    throw Error(Error::kCorrupt, "the saved definition of {} is unreadable", name);
+    throw Error(Error::kCorrupt, "the saved definition {} is unreadable", key);
   co_return saved;
 }
 
-// The unique names of the saved domains that may have had this name.
+// The keys that begin with the stem and the separator.
+Task<Names> keys_after(etcd::Client& etcd, std::string stem, char separator) {
+  const json range{{"key", absl::Base64Escape(stem + separator)},
+                   {"range_end", absl::Base64Escape(stem + static_cast<char>(separator + 1))},
+                   {"keys_only", true}};
+  const json reply = co_await etcd.call("/v3/kv/range", range.dump());
+  Names keys;
+  for (const json& entry : reply.value("kvs", json::array())) {
+    std::string key;
+    if (absl::Base64Unescape(entry.value("key", ""), &key)) keys.insert(key);
+  }
+  co_return keys;
+}
+
+std::string unique_name_in(const std::string& key) {
+  const std::string rest = key.substr(ledger::saved_domain_key("").size());
+  return rest.substr(0, rest.find('/'));
+}
+
+// The keys of the saved domains that may have had this name.
 Task<Names> namesakes(etcd::Client& etcd, std::string name) {
   proto::LibvirtDomain any;
   any.set_name(name);
-  const std::string like = ledger::saved_domain_key(ledger::unique_name(any));
-  const std::string stem = like.substr(0, like.rfind('-'));
-  const json range{{"key", absl::Base64Escape(stem + '-')},
-                   {"range_end", absl::Base64Escape(stem + '.')},  // the next character
-                   {"keys_only", true}};
-  const json reply = co_await etcd.call("/v3/kv/range", range.dump());
-  Names names;
-  for (const json& entry : reply.value("kvs", json::array())) {
-    std::string key;
-    if (absl::Base64Unescape(entry.value("key", ""), &key) && key.size() == like.size())
-      names.insert(key.substr(key.rfind('/') + 1));
-  }
-  co_return names;
+  const std::string like = ledger::unique_name(any);
+  const std::string stem = ledger::saved_domain_key(like.substr(0, like.rfind('-')));
+  Names keys = co_await keys_after(etcd, stem, '-');
+  std::erase_if(keys, [&](const auto& key) { return unique_name_in(key).size() != like.size(); });
+  co_return keys;
+}
+
+std::string uuid_in(const proto::SavedDomain& saved) {
+  constexpr std::string_view kTag = "<uuid>";
+  const std::string xml = xml_of(saved);
+  const size_t at = xml.find(kTag);
+  return at == xml.npos ? "" : xml.substr(at + kTag.size(), 36);
 }
 
 bool has_element(const proto::SavedDomain& saved, std::string_view element, std::string_view text) {
@@ -68,30 +85,38 @@ Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger,
                                              proto::GuestDefinition domain) {
   // A move file that the store does not know gives only the guest's name.
   if (domain.libvirt().name().empty()) domain.mutable_libvirt()->set_name(domain.name());
-  if (const auto saved = co_await read(ledger, ledger::unique_name(domain.libvirt())))
+  if (const auto saved = co_await read(ledger, ledger::saved_domain_key(domain.libvirt())))
     co_return *saved;
   const std::string plain = ledger::guest_name(domain.libvirt());
-  const Names names{domain.name(), plain};
+  const std::array names{ledger::unique_name(domain.libvirt()), domain.name(), plain};
   for (const std::string& name : names) {
-    const auto saved = co_await read(ledger, name);
-    if (saved && has_element(*saved, "uuid", domain.libvirt().uuid())) co_return *saved;
+    const auto saved = co_await read(ledger, ledger::saved_domain_key(name));
+    if (saved && uuid_in(*saved) == domain.libvirt().uuid()) co_return *saved;
   }
-  const Names others = co_await namesakes(ledger.etcd, plain);
+  Names others;
+  for (const std::string& key : co_await namesakes(ledger.etcd, plain))
+    others.insert(unique_name_in(key));
   throw none_is_saved(domain.name(), others);
 }
 
+// A domain's key sorts after those that earlier protocols gave it, so the latest wins.
 Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::string name) {
-  Names found;
-  std::optional<proto::SavedDomain> only = co_await read(ledger, name);
-  for (const std::string& each : co_await namesakes(ledger.etcd, name)) {
-    const auto saved = co_await read(ledger, each);
-    if (!saved || !has_element(*saved, "name", name)) continue;  // a long name has been cut
-    found.insert(each);
+  const std::string own = ledger::saved_domain_key(name);
+  std::optional<proto::SavedDomain> only = co_await read(ledger, own);
+  Names keys = co_await keys_after(ledger.etcd, own, '/');
+  keys.merge(co_await namesakes(ledger.etcd, name));
+  std::map<std::string, std::string> found;  // unique names, by UUID
+  for (const std::string& key : keys) {
+    const auto saved = co_await read(ledger, key);
+    // A long name has been cut.
+    if (!saved || (unique_name_in(key) != name && !has_element(*saved, "name", name))) continue;
+    found[uuid_in(*saved)] = unique_name_in(key);
     only = saved;
   }
   if (found.size() > 1) {
+    const auto names = std::views::values(found);
     throw Error(Error::kConflict, "several domains have been called {}; name one of {}", name,
-                listed(found));
+                listed(Names(names.begin(), names.end())));
   }
   if (!only) throw none_is_saved(name, {});
   co_return *only;

@@ -2,8 +2,8 @@
 
 // Finds the definitions that moves have saved. Loop only.
 //
-// Each is stored under its domain's ledger::unique_name(), since a plain name may pass to another
-// domain. Protocols 5 and 6 stored them under plain names, and only the XML says whose those are.
+// Each is stored under its domain's name and UUID. Protocol 7 stored them under unique names, and
+// 5 and 6 under plain ones. Two domains may share either, so only the XML says whose those are.
 
 #include "control/records.h"
 #include "proto/domains.pb.h"

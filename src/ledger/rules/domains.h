@@ -22,7 +22,9 @@ std::string unique_name(const proto::LibvirtDomain& domain);
 std::string guest_name(const proto::LibvirtDomain& domain);  // unless that is taken
 bool answers_to(const proto::GuestDefinition& guest, std::string_view name);  // a domain has both
 
-// The key of a domain's proto::SavedDomain, by its unique_name(). No watch covers it.
+// The key of a domain's proto::SavedDomain. No watch covers it.
+std::string saved_domain_key(const proto::LibvirtDomain& domain);
+// That key without the UUID. Up to protocol 7 it was the whole key, so two domains could share it.
 std::string saved_domain_key(std::string_view name);
 
 // Whether it is one of Nova's instances, on a host whose nova-compute hands migrations to Gangway.

@@ -115,8 +115,7 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   if (whole.guest) guests.put(to, guest, revision, *whole.guest);
   if (whole.remove) guests.erase(to, guest, revision);
   if (whole.saved_domain)
-    to.writes[saved_domain_key(unique_name(whole.guest->definition().libvirt()))] =
-        whole.saved_domain;
+    to.writes[saved_domain_key(whole.guest->definition().libvirt())] = whole.saved_domain;
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (whole.move) moves.overwrite(to, move_name(whole.move->id()), *whole.move);
 }

@@ -101,7 +101,8 @@ Path file_named(virConnectPtr connection, const std::string& name) {
 }  // namespace
 
 void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node offered,
-                   pugi::xml_node definition, proto::LibvirtDomain& domain) {
+                   pugi::xml_node definition, const std::set<Path>& copies,
+                   proto::LibvirtDomain& domain) {
   std::set<std::string> needs;
   for (const pugi::xml_node xml : {offered, definition}) {
     // Even its backing file may be the disk of its own older definition there.
@@ -143,6 +144,7 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
   for (const auto& [path, written] : find_data_files(connection, live)) {
     if (!written) add_content(path, path);
   }
+  for (const Path& path : copies) add_content(path, path);
   domain.add_needs("welcome " + mark_of(domain.uuid()));
   size_t bytes = domain.ByteSizeLong();
   for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;

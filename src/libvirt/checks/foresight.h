@@ -25,9 +25,10 @@
 namespace gangway::libvirt {
 
 // Adds them for the XML that a move would offer, and for the definition that would follow it. It
-// leaves out those that the domain's record has no room for.
+// leaves out those that the domain's record has no room for. `copies` are NextBoot's.
 void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node offered,
-                   pugi::xml_node definition, proto::LibvirtDomain& domain);
+                   pugi::xml_node definition, const std::set<Path>& copies,
+                   proto::LibvirtDomain& domain);
 
 // As Needs::why_unmet(). Nothing for a need of another kind.
 std::optional<std::string> foresee(virConnectPtr connection, const std::string& need,

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 
@@ -20,7 +21,56 @@ int64_t bytes_in_pool(uint64_t page_bytes, const char* counter) {
   return pages * static_cast<int64_t>(page_bytes);
 }
 
+uint64_t default_page_bytes() {
+  std::ifstream words("/proc/meminfo");
+  uint64_t kib = 0;
+  for (std::string word; words >> word;) {
+    if (word == "Hugepagesize:") words >> kib;
+  }
+  return kib * kKiB;
+}
+
+// libvirt prints a set as "0-3,5".
+bool has_cell(const char* nodeset, unsigned cell) {
+  std::istringstream text(nodeset);
+  for (unsigned first = 0; text >> first; text.ignore()) {
+    unsigned last = first;
+    if (text.peek() == '-') text.ignore() >> last;
+    if (first <= cell && cell <= last) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+// libvirt prints every size in KiB.
+PagePools huge_pages_of(pugi::xml_node domain) {
+  const pugi::xml_node sizes = domain.child("memoryBacking").child("hugepages");
+  PagePools pools;
+  const auto add = [&](uint64_t page_kib, int64_t kib) {
+    if (page_kib * kKiB != kPageSize) pools.bytes[page_kib * kKiB] += kib * int64_t{kKiB};
+  };
+  const auto add_to_cell = [&](unsigned cell, int64_t kib) {
+    pugi::xml_node page = sizes.find_child(
+        [&](pugi::xml_node each) { return has_cell(each.attribute("nodeset").value(), cell); });
+    if (!page) page = sizes.select_node("page[not(@nodeset)]").node();
+    if (page || (sizes && !sizes.child("page"))) add(page.attribute("size").as_ullong(), kib);
+  };
+  const pugi::xpath_node_set cells = domain.select_nodes("cpu/numa/cell");
+  if (cells.empty()) add_to_cell(0, domain.child("memory").text().as_llong());
+  for (const pugi::xpath_node& cell : cells)
+    add_to_cell(cell.node().attribute("id").as_uint(), cell.node().attribute("memory").as_llong());
+  for (const pugi::xml_node device : domain.child("devices").children("memory")) {
+    const pugi::xml_node target = device.child("target");
+    const int64_t kib = target.child("size").text().as_llong();
+    if (const pugi::xml_node own = device.child("source").child("pagesize")) {
+      add(own.text().as_ullong(), kib);
+    } else if (!cells.empty()) {
+      add_to_cell(target.child("node").text().as_uint(), kib);
+    }
+  }
+  return pools;
+}
 
 PagePools huge_pages_of(const guest::Process& qemu) {
   PagePools used;
@@ -49,6 +99,7 @@ PagePools free_page_pools() {
 }
 
 std::string why_no_huge_pages(uint64_t page_bytes, uint64_t bytes) {
+  if (page_bytes == 0) page_bytes = default_page_bytes();
   const uint64_t all = bytes_in_pool(page_bytes, "nr");
   if (all >= bytes) return "";
   return fmt::format("has {} in huge pages of {}, and it needs {}", format_bytes(all),

@@ -10,6 +10,7 @@
 #include "base/guarded_file.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/own_files.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/tpm.h"
 #include "libvirt/storage/variables_file.h"
 
@@ -23,6 +24,8 @@ constexpr char kAsideOnItsDisk[] = ".gangway-left";
 
 std::set<Path> own_variables_of(pugi::xml_node domain) {
   std::set<Path> files;
+  if (std::ranges::count(usual_variables_of(domain), variables_file_of(domain)) != 0)
+    files.insert(variables_file_of(domain));
   for (const pugi::xpath_node& own : own_files_of(domain)) {
     const Path path = pugi::xpath_query(".").evaluate_string(own);
     if (path.parent_path() == kVariablesDirectory) files.insert(path);
@@ -31,12 +34,9 @@ std::set<Path> own_variables_of(pugi::xml_node domain) {
 }
 
 std::set<Path> find_state(pugi::xml_node domain) {
-  const auto text = [&](const char* part) {
-    return pugi::xpath_query(part).evaluate_string(domain);
-  };
-  const std::string variables = fmt::format("{}/{}_VARS.", kVariablesDirectory, text("name"));
-  std::set<Path> found{variables + "fd", variables + "qcow2", Path(kTpms) / text("uuid")};
-  found.merge(own_variables_of(domain));
+  std::set<Path> found = own_variables_of(domain);
+  for (const Path& usual : usual_variables_of(domain)) found.insert(usual);
+  found.insert(Path(kTpms) / pugi::xpath_query("uuid").evaluate_string(domain));
   std::error_code ignored;
   std::erase_if(found, [&](const Path& path) { return !fs::exists(path, ignored); });
   return found;
@@ -112,9 +112,12 @@ void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const
   const std::string uuid = pugi::xpath_query("uuid").evaluate_string(domain);
   const std::string name = pugi::xpath_query("name").evaluate_string(domain);
   if (const DomainHandle same = find_domain(connection, uuid)) {
-    const Path in_use = variables_file_of(xml_without_waiting(same).child("domain"));
-    for (const Path& path : own_variables_of(domain)) {
-      if (path != in_use && found.contains(path)) set_aside(connection, uuid, path, allowed);
+    std::set<Path> unused = own_variables_of(domain);
+    for (const Belonging& state : state_files_of(domain)) unused.insert(state.path);
+    for (const Belonging& state : state_files_of(xml_without_waiting(same).child("domain")))
+      unused.erase(state.path);
+    for (const Path& path : unused) {
+      if (found.contains(path)) set_aside(connection, uuid, path, allowed);
     }
     return;
   }

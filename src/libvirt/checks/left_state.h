@@ -14,7 +14,7 @@ void show_reach_of_state(const std::string& host, pugi::xml_node domain);
 // what that host can reach too. What else the domain would find on this host's own disks is moved
 // to /var/lib/libvirt/gangway/left, or from another file system to .gangway-left beside it. Throws
 // Error::kCorrupt if it would find more that is not allowed. If libvirt has the domain already,
-// only a file of variables that is new to it counts.
+// only state that is new to it counts.
 void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const Allowed& allowed);
 
 }  // namespace gangway::libvirt

@@ -8,6 +8,8 @@
 
 #include "libvirt/checks/foresight.h"
 #include "libvirt/checks/huge_pages.h"
+#include "libvirt/checks/keys.h"
+#include "libvirt/checks/next_boot.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
@@ -131,6 +133,8 @@ void Needs::add_for_next_boot(pugi::xml_node definition, Set& needs) {
                               domain.child("os").child("type").attribute("arch").value(),
                               model.child_value()));
   }
+  for (const auto& [page_bytes, bytes] : huge_pages_of(domain).bytes)
+    wanted.insert(fmt::format("pool {} {}", page_bytes, bytes));
   for (const std::string& need : wanted) {
     if (!needs.contains(need) && why_unmet(need).empty()) needs.insert(need);
   }
@@ -174,9 +178,14 @@ std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const 
 std::string Needs::why_unmet(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
+  if (kind == "boot") return "";
+  if (kind == "whole") return foresee_whole(need, allowed_);
+  if (kind == "apart") return why_not_apart(connection_, word(words));
+  if (std::string print; kind == "key" && words >> print)
+    return why_key_differs(connection_, print, rest(words));
   if (kind == "machine") return why_no_machine(words);
   if (kind == "vacant") return why_not_vacant(word(words));
-  if (uint64_t page = 0, bytes = 0; kind == "huge" && words >> page >> bytes)
+  if (uint64_t page = 0, bytes = 0; (kind == "huge" || kind == "pool") && words >> page >> bytes)
     return why_no_huge_pages(page, bytes);
   if (kind == "user") return why_user_differs(connection_, word(words));
   if (kind == "cpu") return why_no_cpu(words);
@@ -202,6 +211,8 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
   std::error_code ignored;
   if (kind == "file") return std::filesystem::exists(name, ignored);
   if (kind == "bridge" || kind == "interface") return if_nametoindex(name.c_str()) != 0;
+  if (unsigned long version = 0; kind == "autostart")  // NOLINT(google-runtime-int)
+    return virConnectGetLibVersion(connection_, &version) == 0 && version >= 11'002'000;
   if (kind == "network") {
     const auto network = own(virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
     return network && virNetworkIsActive(network.get()) == 1;

@@ -10,9 +10,13 @@
 //   listed PATH        guests.allow lets it write there, since its host cannot show that it can
 //   huge PAGE BYTES    a pool of that much memory, in huge pages of PAGE bytes
 //   user ID            its QEMUs run as that user
+//   pool PAGE BYTES    as `huge`, for its next boot. A PAGE of 0 is the host's default size
+//   apart GROUP        no domain of that group is defined there
+//   autostart --once   its libvirt knows of that
+//   boot BYTES         free memory for the next boot, which autostart begins. The agent answers it
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
-// So is each access of access.h, and each need of foresight.h and ceph.h.
+// So is each access of access.h, and each need of foresight.h, next_boot.h, keys.h and ceph.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once

@@ -5,6 +5,9 @@
 #include <algorithm>
 
 #include "libvirt/checks/own_files.h"
+#include "libvirt/connection/status.h"
+#include "libvirt/connection/xml.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/mounts.h"
 #include "page/digest.h"
 
@@ -22,6 +25,16 @@ Path path_of_disk(virConnectPtr connection, pugi::xml_node source) {
   }
 }
 
+// What a domain of this host has: its <domain> as it runs and for its next boot, and its
+// <domainbackup>.
+pugi::xml_document all_xml_of(const DomainHandle& domain) {
+  pugi::xml_document all = versions_of(domain);
+  const pugi::xml_document status = read_status(virDomainGetName(domain.get()));
+  all.append_copy(
+      status.select_node("domstatus/*[not(self::domain)]/descendant-or-self::domainbackup").node());
+  return all;
+}
+
 // It has all that are on that device.
 std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std::string& uuid,
                                              dev_t device) {
@@ -30,16 +43,22 @@ std::map<FileId, OthersDisk> disks_of_others(virConnectPtr connection, const std
   if (connection == nullptr) return disks;
   for (const DomainHandle& domain : list_domains(connection, 0)) {
     if (uuid_of(domain.get()) == uuid) continue;
-    const pugi::xml_document other = xml_without_waiting(domain);
-    for (const auto& found :
-         other.select_nodes("domain/devices/disk[not(shareable)]//source|domain/os/"
-                            "nvram[text()]|domain/os/nvram/source")) {
-      const auto id = mounts.file_id_beside(path_of_disk(connection, found.node()), device);
-      if (!id || (disks.contains(*id) && disks[*id].is_written)) continue;
-      disks[*id] = {
-          virDomainGetName(domain.get()),
-          !!found.node().select_node("parent::disk[not(readonly)]|ancestor-or-self::nvram"),
-          mark_of(uuid_of(domain.get()))};
+    const auto add = [&](const Path& path, bool is_written) {
+      const auto id = mounts.file_id_beside(path, device);
+      if (!id || (disks.contains(*id) && disks[*id].is_written)) return;
+      disks[*id] = {virDomainGetName(domain.get()), is_written, mark_of(uuid_of(domain.get()))};
+    };
+    const pugi::xml_document other = all_xml_of(domain);
+    for (const auto& found : other.select_nodes("domain/devices/disk[not(shareable)]//source")) {
+      add(path_of_disk(connection, found.node()),
+          !!found.node().select_node("parent::disk[not(readonly)]"));
+    }
+    for (const auto& found : other.select_nodes("domainbackup/disks/disk/*[@file or @dev]"))
+      add(path_of_disk(connection, found.node()), true);
+    for (const pugi::xml_node version : other.children("domain")) {
+      for (const Belonging& state : state_files_of(version)) add(state.path, true);
+      if (const auto device = version.select_node("os/nvram/source/@dev"))
+        add(device.attribute().value(), true);
     }
   }
   return disks;
@@ -69,9 +88,13 @@ std::multimap<std::string, OthersDisk> names_in_use(virConnectPtr connection) {
   if (connection == nullptr) return names;
   for (const DomainHandle& domain : list_domains(connection, 0)) {
     const OthersDisk user{virDomainGetName(domain.get()), true, mark_of(uuid_of(domain.get()))};
-    const pugi::xml_document xml = xml_without_waiting(domain);
+    const pugi::xml_document xml = all_xml_of(domain);
     names.emplace(fmt::format("write {}/{}.log", kLogDirectory, user.domain), user);
-    for (const auto& found : xml.select_nodes("domain/os/nvram|//log/@file|//source/@path"))
+    for (const pugi::xml_node version : xml.children("domain")) {
+      for (const Belonging& state : state_files_of(version))
+        names.emplace("write " + state.path.string(), user);
+    }
+    for (const auto& found : xml.select_nodes("//log/@file|//source/@path|//@socket"))
       names.emplace("write " + pugi::xpath_query(".").evaluate_string(found), user);
     if (!xml.child("domain").attribute("id")) continue;
     for (const std::string& use : taps_and_ports_of(xml.child("domain"), /*also_chosen=*/true))
@@ -92,14 +115,34 @@ std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain) {
     return !access.starts_with("write ") && !access.starts_with("read ");
   });
   // A file that has this domain's name may be that of one which was renamed.
-  for (const pugi::xpath_node& nvram : copy.select_nodes("os/nvram"))
-    uses.insert("write " + pugi::xpath_query(".").evaluate_string(nvram));
+  if (const Path variables = variables_file_of(copy); !variables.empty())
+    uses.insert("write " + variables.string());
   for (const pugi::xpath_node& own : own_files_of(copy))
     uses.insert("write " + pugi::xpath_query(".").evaluate_string(own));
   uses.merge(taps_and_ports_of(copy, /*also_chosen=*/false));
   for (const Path& path : backing_files_of(connection, domain))
     uses.insert("base " + path.string());
   return uses;
+}
+
+std::set<std::string> written_disks_of(pugi::xml_node domain) {
+  const pugi::xpath_query name("concat(@pool, @file|@dev|@volume|@name)");
+  std::set<std::string> names;
+  for (const auto& source : domain.select_nodes("devices/disk[not(readonly or shareable)]/source"))
+    names.insert(name.evaluate_string(source));
+  names.erase("");
+  return names;
+}
+
+// An arrival sets aside the variables that have its name, even if it uses none.
+std::set<std::string> exclusive_names_of(pugi::xml_node domain) {
+  std::set<std::string> names = taps_and_ports_of(domain, /*also_chosen=*/false);
+  names.merge(written_disks_of(domain));
+  for (const Path& usual : usual_variables_of(domain)) names.insert(usual);
+  for (const Belonging& state : state_files_of(domain)) names.insert(state.path);
+  for (const pugi::xpath_node& own : own_files_of(domain))
+    names.insert(pugi::xpath_query(".").evaluate_string(own));
+  return names;
 }
 
 std::string mark_of(const std::string& uuid) {
@@ -152,6 +195,15 @@ std::string Neighbours::why_name_is_taken(const std::string& use, const std::str
   const bool is_of_host =
       use.starts_with("tap ") && first == last && if_nametoindex(what.c_str()) != 0;
   return is_of_host ? fmt::format("this host already has an interface {:.20}", what) : "";
+}
+
+std::string why_not_apart(virConnectPtr connection, const std::string& group) {
+  for (const DomainHandle& domain : list_domains(connection, 0)) {
+    const pugi::xml_document versions = versions_of(domain);
+    if (own_metadata(versions.last_child()).attribute("group").value() == group)
+      return fmt::format("has {}, which is of its group too", virDomainGetName(domain.get()));
+  }
+  return "";
 }
 
 bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path) {

@@ -13,6 +13,11 @@ namespace gangway::libvirt {
 // Also "tap NAME" and "port ADDRESS:NUMBER", unless libvirt chooses those.
 std::set<std::string> uses_of(virConnectPtr connection, pugi::xml_node domain);
 
+// These two do no I/O. They give the disks that only this domain may write, as its XML names them,
+// and all that no other domain of its host may have.
+std::set<std::string> written_disks_of(pugi::xml_node domain);
+std::set<std::string> exclusive_names_of(pugi::xml_node domain);
+
 // A word that tells a domain from a host's others, but does not give its UUID away.
 std::string mark_of(const std::string& uuid);
 
@@ -42,6 +47,9 @@ class Neighbours {
   std::map<dev_t, std::map<FileId, OthersDisk>> disks_;
   std::optional<std::multimap<std::string, OthersDisk>> names_;  // by use
 };
+
+// For the need `apart`, as Needs::why_unmet().
+std::string why_not_apart(virConnectPtr connection, const std::string& group);
 
 bool is_file_of_another(virConnectPtr connection, const std::string& uuid, const Path& path);
 

@@ -5,55 +5,24 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <thread>
 
 #include "guest/process/procfs.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
+#include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/qemu/ram_blocks.h"
-#include "libvirt/qemu/throttle.h"
 
 namespace gangway::libvirt {
 namespace {
 
-// Whether one of the disks that QEMU was started with is this file.
-bool is_first_disk(const std::string& arguments, const Path& file) {
-  constexpr std::string_view kKey = "\"filename\":\"";
-  for (size_t at = 0; (at = arguments.find(kKey, at)) != std::string::npos;) {
-    at += kKey.size();
-    std::error_code gone;
-    const Path named = arguments.substr(at, arguments.find('"', at) - at);
-    if (std::filesystem::equivalent(named, file, gone)) return true;
-  }
-  return false;
-}
-
-// A QEMU that has received a paused domain leaves its disks inactive until the domain runs, and
-// QEMU 7.2 crashes if it must save it before that. libvirt cannot be asked about this. But only an
-// active disk has locks on its file's bytes from 200 on, which keep other writers out. A disk that
-// was plugged in later is active from the start, and so says nothing of the others, unless the
-// guest has run.
-bool may_have_inactive_disks(const guest::Process& qemu) {
-  constexpr Duration kFarMoreThanChores = 1s;
-  const Path process = fmt::format("/proc/{}", qemu.pid());
-  const std::string arguments = read_file(process / "cmdline");
-  if (!absl::StrContains(arguments, "-incoming") || !absl::StrContains(arguments, "-blockdev")) {
-    return false;
-  }
-  const bool has_run = processor_time(qemu).value_or(0s) > kFarMoreThanChores;
-  std::error_code gone;
-  for (const auto& file : std::filesystem::directory_iterator(process / "fdinfo", gone)) {
-    std::ifstream lines(file.path());
-    for (std::string line; std::getline(lines, line);) {
-      const bool is_lock = absl::StrContains(line, "OFDLCK ");  // it ends with its last byte
-      if (is_lock && std::atoi(&line[line.rfind(' ')]) >= 200 &&
-          (has_run || is_first_disk(arguments, process / "fd" / file.path().filename()))) {
-        return false;
-      }
-    }
-  }
-  return true;
+// A QEMU that has received a paused domain leaves its disks inactive until the domain runs.
+bool would_crash_if_saved(Connection& connection, const std::string& uuid,
+                          const guest::Process& qemu) {
+  return absl::StrContains(read_file(fmt::format("/proc/{}/cmdline", qemu.pid())), "-incoming") &&
+         connection.call("asking whether its disks are active", uuid, [uuid](virConnectPtr to) {
+           return has_inactive_disks(get_domain(to, uuid));
+         });
 }
 
 // QEMU's end of the terminal at that path. QEMU drops what it gets for one that nobody has open.
@@ -77,11 +46,12 @@ bool is_full(const Path& terminal, const guest::Process& qemu) {
 }  // namespace
 
 // The destination could only run it or leave it paused.
-std::string why_state_is_unmovable(int state, const guest::Process& qemu) {
+std::string why_state_is_unmovable(int state, Connection& connection, const std::string& uuid,
+                                   const guest::Process& qemu) {
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
   if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
-  if (state == VIR_DOMAIN_PAUSED && may_have_inactive_disks(qemu)) {
+  if (state == VIR_DOMAIN_PAUSED && would_crash_if_saved(connection, uuid, qemu)) {
     return "it arrived here suspended, and QEMU would crash if it were moved before it has run; "
            "`virsh resume` it, if only for a moment";
   }

@@ -6,11 +6,10 @@
 #include <pugixml.hpp>
 #include <vector>
 
-#include "base/file.h"
+#include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
 
-inline constexpr char kVariablesDirectory[] = "/var/lib/libvirt/qemu/nvram";
 inline constexpr char kLogDirectory[] = "/var/log/libvirt/qemu";
 
 std::vector<pugi::xpath_node> own_files_of(pugi::xml_node domain);  // each has a path as its text

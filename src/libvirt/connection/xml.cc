@@ -21,9 +21,9 @@ void restore_owners_text(pugi::xml_node domain, std::string_view text) {
   constexpr std::array kParts{"metadata", "title", "description"};
   if (std::ranges::none_of(kParts, [&](const char* part) { return !!domain.child(part); })) return;
   pugi::xml_document whole;
-  if (!whole.load_buffer(text.data(), text.size(),
-                         pugi::parse_default | pugi::parse_comments | pugi::parse_pi |
-                             pugi::parse_ws_pcdata_single))
+  if (!whole.load_buffer(
+          text.data(), text.size(),
+          pugi::parse_default | pugi::parse_comments | pugi::parse_pi | pugi::parse_ws_pcdata))
     return;
   for (const char* part : kParts) {
     const pugi::xml_node bare = domain.child(part);
@@ -33,6 +33,11 @@ void restore_owners_text(pugi::xml_node domain, std::string_view text) {
 }
 
 }  // namespace
+
+pugi::xml_node own_metadata(pugi::xml_node domain) {
+  return domain.select_node(fmt::format("metadata/*[namespace-uri()='{}']", kMetadataUri).c_str())
+      .node();
+}
 
 pugi::xml_document parse_xml(std::string_view text) {
   pugi::xml_document document;

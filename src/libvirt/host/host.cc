@@ -1,12 +1,17 @@
 #include "libvirt/host/host.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <thread>
 
+#include "libvirt/checks/arrival_claim.h"
 #include "libvirt/checks/check_needs.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
+#include "libvirt/checks/next_boot.h"
 #include "libvirt/checks/outdated_disks.h"
 #include "libvirt/checks/prepared.h"
 #include "libvirt/connection/domain_events.h"
@@ -17,6 +22,7 @@
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
+#include "libvirt/inventory/kept_copies.h"
 #include "libvirt/inventory/listing.h"
 #include "libvirt/inventory/shut_off.h"
 #include "libvirt/migration/autostart.h"
@@ -26,8 +32,8 @@
 #include "libvirt/migration/old_labels.h"
 #include "libvirt/migration/phases.h"
 #include "libvirt/storage/identity.h"
+#include "libvirt/storage/kept_state.h"
 #include "libvirt/storage/tpm.h"
-#include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -89,6 +95,10 @@ class Host final : public guest::DomainHost {
                                       const Path& directory, std::string_view offer) override {
     install_hook();  // it guards the disks from the start of the new QEMU on
     const auto use = use_placeholder(definition.libvirt().uuid());
+    proto::DomainOffer offered;
+    if (!offered.ParseFromArray(offer.data(), offer.size()))
+      throw Error(Error::kCorrupt, "the source sent a garbled {}", offered.GetTypeName());
+    const ArrivalClaim claim(offered.xml());
     return receive_instance(prepared_.added_to(settings_, definition.libvirt().uuid()), definition,
                             directory, offer);
   }
@@ -110,13 +120,52 @@ class Host final : public guest::DomainHost {
     return state;
   }
 
+  void prepare_to_leave(const std::string& uuid, proto::SavedDomain& saved) override {
+    forget_spare(uuid);
+    restore_displaced(uuid);  // or its note would outlast the domain
+    if (!saved.persistent()) return;
+    const auto read = [=](virConnectPtr to) {
+      const pugi::xml_document live = xml_without_waiting(get_domain(to, uuid));
+      return NextBoot(to, parse_xml(unpack_xml(saved)).first_child(),
+                      live.select_node("domain[@id]").node())
+          .read_copies();
+    };
+    const auto copies =
+        connection_.call("reading its next boot's images", "disks of " + uuid, read);
+    saved.mutable_copies()->Assign(copies.begin(), copies.end());
+  }
+
+  Displaced displace(const std::string& uuid) override {
+    auto hold = use_placeholder("displaced " + uuid);
+    return {with_domain("undefining a domain", uuid, libvirt::displace), std::move(hold)};
+  }
+
+  void restore_displaced(const std::string& only) override {
+    for (const std::string& uuid : find_displaced()) {
+      if (!only.empty() && uuid != only) continue;
+      // The hold is looked at in the call, which cannot overtake that of displace().
+      const auto restore = [=, this](virConnectPtr to) {
+        if (!only.empty() || use_placeholder("displaced " + uuid).use_count() == 1)
+          libvirt::restore_displaced(to, uuid);
+      };
+      try {
+        connection_.call("putting a definition back", uuid, restore);
+      } catch (const Error& error) {
+        if (!only.empty()) throw;
+        spdlog::warn("{}: uuid={}", error.what(), uuid);
+      }
+    }
+  }
+
   // libvirt needs no job for this, so it does not wait for the migration's.
   void define_arrival(const proto::LibvirtDomain& domain,
                       const proto::SavedDomain& saved) override {
-    unpack_checkpoints(saved);  // so that bad ones fail the move before its pause
+    try_checkpoints(domain.uuid(), saved);
     if (!saved.persistent()) return;
+    compare_copies(domain.uuid(), saved);
     connection_.call("defining a domain", domain.uuid(),
                      [=, allowed = allowed_for(saved, domain.uuid())](virConnectPtr to) {
+                       const ArrivalClaim claim(unpack_xml(saved));
                        const std::string xml =
                            checked_xml(to, unpack_xml(saved), domain.uuid(), allowed);
                        if (!awaits_finish(domain.name()))
@@ -124,7 +173,7 @@ class Host final : public guest::DomainHost {
                        if (saved.autostart() != is_autostart_parked(domain.name()))
                          throw Error(Error::kConflict, "its autostart was changed during its move");
                        set_left_state_aside(to, parse_xml(xml).first_child(), allowed);
-                       libvirt::define(to, xml);
+                       define_with_its_variables(to, xml);
                      });
   }
 
@@ -141,12 +190,14 @@ class Host final : public guest::DomainHost {
   }
 
   void sync_arrival(const proto::LibvirtDomain& domain, const proto::SavedDomain& saved) override {
+    connection_.call("keeping its definition", domain.uuid(), [=](virConnectPtr to) {
+      adopt_displaced(to, domain.uuid(), libvirt::park_autostart);
+    });
     with_domain("syncing a domain", domain.uuid(), [saved](const DomainHandle& found) {
       add_checkpoints(found, saved);
-      const pugi::xml_document xml = xml_without_waiting(found);
-      for (const Path& state :
-           {variables_file_of(xml.first_child()), state_of_tpm(xml.first_child())}) {
-        if (is_on_local_storage(state)) sync_tree(state);
+      give_autostart_once(found, saved.autostart_once());
+      for (const Belonging& state : state_files_of(xml_without_waiting(found).child("domain"))) {
+        if (is_on_local_storage(state.path)) sync_tree(state.path);
       }
     });
   }
@@ -169,6 +220,7 @@ class Host final : public guest::DomainHost {
       connection_.call("removing a placeholder", uuid,
                        [=](virConnectPtr to) { remove_placeholder(to, uuid); });
     }
+    if (!only.empty()) restore_displaced(only);
   }
 
   void tidy_disks(const proto::LibvirtDomain& domain) override {
@@ -245,8 +297,7 @@ class Host final : public guest::DomainHost {
   uint64_t memory_of_next_boot(const std::string& uuid) override {
     const uint64_t kib =
         with_domain("reading a domain's size", uuid, [](const DomainHandle& domain) {
-          const pugi::xml_document next = parse_xml(xml_of(domain, VIR_DOMAIN_XML_INACTIVE));
-          return next.first_child().child("memory").text().as_ullong();
+          return versions_of(domain).last_child().child("memory").text().as_ullong();
         });
     return kib * kKiB;
   }
@@ -268,12 +319,15 @@ class Host final : public guest::DomainHost {
 
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
     with_domain("labelling a domain", uuid, [=](const DomainHandle& domain) {
-      const pugi::xml_document live = parse_xml(xml_of(domain));
-      const bool persistent = is_defined(domain);
-      check(virDomainSetMetadata(
-          domain.get(), VIR_DOMAIN_METADATA_ELEMENT, relabelled(live.first_child(), labels).c_str(),
-          "gangway", kMetadataUri,
-          VIR_DOMAIN_AFFECT_LIVE | (persistent ? VIR_DOMAIN_AFFECT_CONFIG : 0)));
+      // The definition may have other labels than the running domain, and keeps those.
+      const auto relabel = [&](unsigned xml_flags, unsigned affects) {
+        const pugi::xml_document xml = parse_xml(xml_of(domain, xml_flags));
+        check(virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT,
+                                   relabelled(xml.first_child(), labels).c_str(), "gangway",
+                                   kMetadataUri, affects));
+      };
+      if (is_defined(domain)) relabel(VIR_DOMAIN_XML_INACTIVE, VIR_DOMAIN_AFFECT_CONFIG);
+      relabel(0, VIR_DOMAIN_AFFECT_LIVE);
     });
   }
 
@@ -297,6 +351,7 @@ class Host final : public guest::DomainHost {
   }
 
   void define_shut_off(const proto::MoveFile& move, const proto::DomainFiles& files) override {
+    compare_copies(move.guest().libvirt().uuid(), move.saved());
     connection_.call("defining a domain", move.guest().libvirt().uuid(),
                      [=, allowed = allowed_for(move.saved())](virConnectPtr to) {
                        libvirt::define_shut_off(to, move.guest().libvirt(), move.saved(), files,
@@ -382,6 +437,35 @@ class Host final : public guest::DomainHost {
   Allowed allowed_for(const proto::SavedDomain& saved, const std::string& uuid = "") {
     return {prepared_.added_to(settings_, uuid).allow,
             Author{saved.author(), {saved.seen().begin(), saved.seen().end()}}};
+  }
+
+  void compare_copies(const std::string& uuid, const proto::SavedDomain& saved) {
+    if (saved.copies().empty()) return;
+    connection_.call(
+        "comparing its next boot's images", "disks of " + uuid,
+        [=, allowed = allowed_for(saved, uuid)](virConnectPtr) { check_copies(saved, allowed); });
+  }
+
+  // libvirt takes an arriving domain's checkpoints only after the handover, which is too late to
+  // refuse one. So they are tried on a placeholder of another name.
+  void try_checkpoints(const std::string& uuid, const proto::SavedDomain& saved) {
+    if (unpack_checkpoints(saved).empty()) return;
+    const std::string other = fmt::format("{:.24}{:012x}", uuid, random_id() >> 16);
+    connection_.call(
+        "trying its checkpoints", uuid, [=, use = use_placeholder(other)](virConnectPtr to) {
+          const pugi::xml_document xml = xml_without_waiting(get_domain(to, uuid));
+          xml.child("domain").child("uuid").text() = other.c_str();
+          xml.child("domain").child("name").text() = other.c_str();
+          const absl::Cleanup remove = [&] {
+            try {
+              remove_placeholder(to, other);
+            } catch (const Error& error) {
+              spdlog::warn("removing a placeholder: {}", error.what());  // a later sweep does
+            }
+          };
+          define_placeholder(to, print_xml(xml.child("domain")));
+          add_checkpoints(get_domain(to, other), saved);
+        });
   }
 
   std::shared_ptr<void> use_placeholder(const std::string& uuid) {

@@ -1,5 +1,7 @@
 #include "libvirt/inventory/checkpoints.h"
 
+#include <set>
+
 #include "base/file.h"
 #include "libvirt/connection/xml.h"
 
@@ -36,9 +38,14 @@ std::vector<std::string> unpack_checkpoints(const proto::SavedDomain& saved) {
   packed.set_xml_bytes(saved.checkpoints_bytes());
   std::vector<std::string> checked;
   const pugi::xml_document document = parse_xml("<all>" + unpack_xml(packed) + "</all>");
-  for (const pugi::xml_node checkpoint : document.first_child().children()) {
+  std::set<std::string> earlier;
+  for (pugi::xml_node checkpoint : document.first_child().children()) {
     if (checkpoint.select_node("*[local-name()='name'][contains(., '/')]|*[local-name()='domain']"))
       throw Error(Error::kCorrupt, "one of its checkpoints is not as libvirt writes them");
+    // libvirt goes on with a checkpoint whose parent it has lost, but does not define one.
+    if (!earlier.contains(checkpoint.child("parent").child_value("name")))
+      checkpoint.remove_child("parent");
+    earlier.insert(checkpoint.child_value("name"));
     checked.push_back(print_xml(checkpoint));
   }
   return checked;

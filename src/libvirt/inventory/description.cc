@@ -20,6 +20,8 @@ constexpr Sign kManagers[] = {
     {"metadata/*[contains(namespace-uri(), 'kubevirt.io')]", "KubeVirt"},
     {"metadata/*[contains(namespace-uri(), 'ovirt.org/vm')]", "oVirt"},
     {"metadata/*[contains(namespace-uri(), 'opennebula.org')]", "OpenNebula"},
+    {"metadata/*[contains(namespace-uri(), 'cloudstack.apache.org')]", "CloudStack"},
+    {"sysinfo/system/entry[@name='manufacturer'][.='Apache Software Foundation']", "CloudStack"},
     {"sysinfo/system/entry[@name='product'][starts-with(., 'CloudStack')]", "CloudStack"},
 };
 
@@ -65,11 +67,6 @@ bool has_disk_of_own_server(pugi::xml_node domain) {
   return !!domain.select_node(path.c_str());
 }
 
-pugi::xml_node own_metadata(pugi::xml_node domain) {
-  return domain.select_node(fmt::format("metadata/*[namespace-uri()='{}']", kMetadataUri).c_str())
-      .node();
-}
-
 // A domain whose labels make no sense shares pages with nobody, and is not moved.
 void read_labels(pugi::xml_node labels, const std::string& project,
                  proto::GuestDefinition& definition) {
@@ -90,7 +87,9 @@ void read_labels(pugi::xml_node labels, const std::string& project,
 
 proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::GuestDefinition definition;
-  definition.set_memory_bytes(domain.child("memory").text().as_ullong() * kKiB);  // always in KiB
+  // It is always in KiB, and libvirt rounds it up only as the domain starts.
+  const uint64_t bytes = domain.child("memory").text().as_ullong() * kKiB;
+  definition.set_memory_bytes((bytes + kPageSize - 1) / kPageSize * kPageSize);
   const pugi::xml_node vcpus = domain.child("vcpu");
   definition.set_vcpus(vcpus.attribute("current").as_uint(vcpus.text().as_uint()));
   proto::LibvirtDomain& libvirt = *definition.mutable_libvirt();

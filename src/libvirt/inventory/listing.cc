@@ -2,13 +2,14 @@
 
 #include "libvirt/checks/foresight.h"
 #include "libvirt/checks/huge_pages.h"
+#include "libvirt/checks/keys.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/needs.h"
+#include "libvirt/checks/next_boot.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
-#include "libvirt/inventory/shut_off.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/variables_file.h"
 
@@ -28,15 +29,22 @@ struct Versions {
 void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
                const std::string& own_host, proto::LibvirtDomain& domain) {
   Needs host(connection);
-  std::set<std::string> needs =
-      domain.is_shut_off() ? needs_for_same_files(connection, xml.live) : host.of(xml.live);
+  const pugi::xml_node running = domain.is_shut_off() ? pugi::xml_node() : xml.live;
+  const NextBoot next_boot(connection, is_defined ? xml.next : pugi::xml_node(), running);
+  if (domain.obstacle().empty()) domain.set_obstacle(next_boot.obstacle());
+  // A running domain is described for each list, so its copies are read only when it leaves.
+  std::set<std::string> needs = domain.is_shut_off() ? next_boot.read_copies() : host.of(xml.live);
+  needs.insert(next_boot.same_files().begin(), next_boot.same_files().end());
   if (!domain.is_shut_off() &&
       xml.live.select_node("memoryBacking/hugepages|memoryBacking/source[@type='file']|devices/"
                            "memory/source/pagesize")) {
     for (const auto& [page_bytes, bytes] : huge_pages_of(find_process(domain)).bytes)
       needs.insert(fmt::format("huge {} {}", page_bytes, bytes));
   }
-  if (is_defined) host.add_for_next_boot(xml.next, needs);
+  if (is_defined) {
+    host.add_for_next_boot(xml.next, needs);
+    needs.merge(key_needs_of(connection, xml.next, running));
+  }
   domain.mutable_needs()->Add(needs.begin(), needs.end());
   // A destination checks the XML of both for itself. These needs foretell its answer.
   std::set<std::string> accesses = accesses_of(connection, xml.next);
@@ -45,7 +53,9 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   accesses.merge(needs);  // which have those of data files
   show_reach_of(accesses, own_host, domain);
   show_reach_of_state(own_host, xml.offered);
-  add_foresight(connection, xml.live, xml.offered, xml.next, domain);
+  if (variables_file_of(xml.next) != variables_file_of(xml.offered))
+    show_reach_of_state(own_host, xml.next);
+  add_foresight(connection, xml.live, xml.offered, xml.next, next_boot.copies(), domain);
 }
 
 Motion motion_in(DomainState known, virDomainPtr domain) {
@@ -107,6 +117,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   found.definition = read_definition(live.first_child());
   found.saved.set_persistent(is_defined(domain));
   found.saved.set_autostart(found.stamp.autostart && has_autostart(domain));
+  found.saved.set_autostart_once(found.saved.persistent() && has_autostart_once(domain));
   // A domain that was undefined as it ran keeps its old definition as its inactive XML.
   const std::string next_text =
       xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |
@@ -122,6 +133,12 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const auto add_obstacle = [&](const std::string& reason) {
     if (described.obstacle().empty()) described.set_obstacle(reason);
   };
+  if (found.saved.autostart_once()) described.add_needs("autostart --once");
+  const uint64_t next_bytes = read_definition(next.first_child()).memory_bytes();
+  if ((found.saved.autostart() || found.saved.autostart_once()) &&
+      next_bytes > found.definition.memory_bytes()) {
+    described.add_needs(fmt::format("boot {}", next_bytes));
+  }
   if (!pack_checkpoints(domain, found.saved))
     add_obstacle("it has too many checkpoints to take along; delete the oldest");
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0)
@@ -135,7 +152,8 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
               found.saved.persistent(), own_host, described);
   } catch (const Error& error) {
     // A pool that has been stopped, say, must not keep the domain from being listed.
-    if (virConnectIsAlive(connection) != 1) throw;
+    if (virConnectIsAlive(connection) != 1 || (is_shut_off && error.kind() == Error::kUnknown))
+      throw;
     add_obstacle(fmt::format("its host cannot tell what it needs: {:.300}", error.what()));
   }
   return found;

@@ -9,11 +9,6 @@
 
 namespace gangway::libvirt {
 
-// The needs by which a destination must have the very same files as this host: each that the domain
-// writes, but for those that are sent along, and each backing file. A copy will not do, since only
-// a running domain's are compared in full.
-std::set<std::string> needs_for_same_files(virConnectPtr connection, pugi::xml_node domain);
-
 // Throws Error::kConflict unless the domain is shut off, and has no managed save.
 proto::DomainFiles read_domain_files(virConnectPtr connection, const std::string& uuid);
 

@@ -38,7 +38,12 @@ std::string placeholder_for(pugi::xml_node domain) {
   pugi::xml_node os = root.append_child("os");
   os.append_copy(domain.child("os").child("type"));
   os.append_child("kernel").text() = std::string(kNoKernel).c_str();
-  root.append_child("devices").append_copy(domain.child("devices").child("emulator"));
+  pugi::xml_node devices = root.append_child("devices");
+  devices.append_copy(domain.child("devices").child("emulator"));
+  // libvirt's default devices need PCI, which a microvm lacks.
+  constexpr std::string_view kNone =
+      "<controller type='usb' model='none'/><memballoon model='none'/>";
+  devices.append_buffer(kNone.data(), kNone.size());
   return print_xml(root);
 }
 
@@ -97,8 +102,9 @@ void remove_placeholder(virConnectPtr connection, const std::string& uuid) {
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || !is_placeholder(virDomainGetName(domain.get()))) return;
   refuse_if_arriving(domain);
-  check(virDomainUndefineFlags(domain.get(),
-                               VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM));
+  check(virDomainUndefineFlags(domain.get(), VIR_DOMAIN_UNDEFINE_KEEP_NVRAM |
+                                                 VIR_DOMAIN_UNDEFINE_KEEP_TPM |
+                                                 VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA));
   sync_directory(kDefinitions);
 }
 

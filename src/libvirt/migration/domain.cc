@@ -9,6 +9,7 @@
 #include "libvirt/migration/spare_mark.h"
 #include "libvirt/qemu/inactive_disks.h"
 #include "libvirt/qemu/ram_blocks.h"
+#include "libvirt/storage/kept_state.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -200,7 +201,7 @@ std::string Domain::why_unmovable() {
   // It would arrive as if its user had suspended it, and no alert would tell of it any more.
   if (state == VIR_DOMAIN_PAUSED && found.reason == VIR_DOMAIN_PAUSED_IOERROR)
     return "an error of its disk has paused it; mend that, and `virsh resume` it";
-  std::string reason = why_state_is_unmovable(state, memory_.process());
+  std::string reason = why_state_is_unmovable(state, connection_, uuid_, memory_.process());
   // QEMU also gives up its disks for the last moments of `virsh migrate` or `virsh save`.
   if (!reason.empty() && state == VIR_DOMAIN_PAUSED &&
       (has_lasting_job(domain_.name()) || ask_state().state != state)) {
@@ -228,6 +229,7 @@ bool Domain::has_other_memory() { return !why_blocks_are_unmovable(memory_).empt
 // A domain that is held or arriving shares its disks with an instance on another host. A plain
 // destroy would take them away from that, since libvirt restores their owners and labels.
 void Domain::destroy() {
+  if (is_held() && outgoing_.has_begun() && is_alive()) keep_tpm_of_spare(domain_.name());
   images_.settle();
   if (is_held() && owners_at_source_.has_files()) return end_copy_that_owns_disks();
   try {

@@ -2,6 +2,7 @@
 
 #include <libvirt/libvirt-qemu.h>
 
+#include <nlohmann/json.hpp>
 #include <regex>
 
 namespace gangway::libvirt {
@@ -15,18 +16,34 @@ std::string ask_qemu(const DomainHandle& domain, const std::string& command) {
   return take(reply);
 }
 
+bool is_at_risk(const DomainHandle& domain) {
+  unsigned long version = 0;
+  check(virConnectGetVersion(virDomainGetConnect(domain.get()), &version));
+  if (version >= kFirstSafeQemu || state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return false;
+  const pugi::xml_document xml = xml_without_waiting(domain);
+  return !!xml.select_node("domain[devices/disk or os/nvram or os/loader[@type='pflash']]");
+}
+
 }  // namespace
+
+// A device has no permissions on its disk until that is active. The command is not stable, but the
+// releases that are asked no longer change.
+bool has_inactive_disks(const DomainHandle& domain) {
+  if (!is_at_risk(domain)) return false;
+  auto reply = nlohmann::json::parse(ask_qemu(domain, R"({"execute":"x-debug-query-block-graph"})"),
+                                     nullptr, /*allow_exceptions=*/false);
+  if (!reply.contains("return"))
+    throw Error(Error::kFailed, "QEMU does not say whether its disks are active");
+  return std::ranges::any_of(reply["return"]["edges"], [](nlohmann::json& edge) {
+    return edge["name"] == "root" && edge["perm"].empty();
+  });
+}
 
 // Those releases have no command for it. But they activate a disk that is to be exported, before
 // they find that this export cannot be made. libvirt notes in the domain's log that its monitor was
 // used, so no other domain is touched.
 void activate_disks(const DomainHandle& domain) {
-  unsigned long version = 0;
-  check(virConnectGetVersion(virDomainGetConnect(domain.get()), &version));
-  if (version >= kFirstSafeQemu || state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return;
-  const std::string xml = xml_of(domain);
-  if (xml.find("<disk ") == std::string::npos && xml.find("<nvram") == std::string::npos) return;
-
+  if (!is_at_risk(domain)) return;
   const std::string listed =
       ask_qemu(domain, R"({"execute":"query-named-block-nodes","arguments":{"flat":true}})");
   const std::regex node(R"re("node-name":"(libvirt-[-\w]{1,32})")re");

@@ -8,5 +8,7 @@ namespace gangway::libvirt {
 // would do so only when the guest runs. Until then, a QEMU older than 10 crashes at a resize or a
 // save. For the work of a Connection's call, and only for the one instance that may run.
 void activate_disks(const DomainHandle& domain);
+// Whether it is such a QEMU, and has yet to take them up. It changes nothing.
+bool has_inactive_disks(const DomainHandle& domain);
 
 }  // namespace gangway::libvirt

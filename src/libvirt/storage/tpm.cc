@@ -18,6 +18,16 @@ std::string with_lasting_tpm(const std::string& xml) {
   return print_xml(copy.child("domain"));
 }
 
+bool has_emulated_tpm(pugi::xml_node domain) { return !!domain.select_node(kBackend); }
+
+bool has_state_of_other_version(pugi::xml_node domain, pugi::xml_node running) {
+  const auto folder_of = [](pugi::xml_node xml) {
+    return Path(xml.select_node("devices/tpm/backend[@version='1.2']") ? "tpm1.2" : "tpm2");
+  };
+  return folder_of(domain) != folder_of(running) &&
+         storage_identity(state_of_tpm(domain) / folder_of(domain));
+}
+
 Path state_of_tpm(pugi::xml_node domain) {
   const pugi::xml_attribute chosen =
       domain.select_node(kBackend).node().child("source").attribute("path");

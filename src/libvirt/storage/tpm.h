@@ -19,6 +19,9 @@ inline constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
 // That XML, for a domain whose TPM's state outlasts it.
 std::string with_lasting_tpm(const std::string& xml);
 
+bool has_emulated_tpm(pugi::xml_node domain);
+// Whether `domain` has used a TPM of another version than `running` has. Each has its own state.
+bool has_state_of_other_version(pugi::xml_node domain, pugi::xml_node running);
 Path state_of_tpm(pugi::xml_node domain);  // a directory or a file, if it has a TPM
 void sync_tree(const Path& state);         // with the directory above it; swtpm may not
 // The storage_identity() of its TPM's state on this host. Empty if there is none.

@@ -8,7 +8,19 @@ Path variables_file_of(pugi::xml_node domain) {
   const pugi::xml_node nvram = domain.child("os").child("nvram");
   const pugi::xml_attribute file = nvram.child("source").attribute("file");
   const Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
-  return path.is_absolute() ? path : Path();
+  if (path.is_absolute()) return path;
+  // libvirt 9.0 chooses the file at each start, and never writes it into the definition.
+  constexpr char kHasUsualFile[] =
+      "os[@firmware='efi' or nvram or loader[@type='pflash'][@readonly='yes']]"
+      "[not(nvram/source or loader[@stateless='yes' or @type='rom'])]";
+  if (!domain.select_node(kHasUsualFile)) return {};
+  return usual_variables_of(domain)[has_raw_variables(domain) ? 0 : 1];
+}
+
+std::array<Path, 2> usual_variables_of(pugi::xml_node domain) {
+  const std::string stem = fmt::format("{}/{}_VARS.", kVariablesDirectory,
+                                       pugi::xpath_query("name").evaluate_string(domain));
+  return {stem + "fd", stem + "qcow2"};
 }
 
 bool has_raw_variables(pugi::xml_node domain) {

@@ -1,13 +1,18 @@
 // The file of a domain's firmware variables. `domain` is a <domain>.
 #pragma once
 
+#include <array>
 #include <pugixml.hpp>
 
 #include "base/file.h"
 
 namespace gangway::libvirt {
 
-Path variables_file_of(pugi::xml_node domain);  // empty if it has none
+inline constexpr char kVariablesDirectory[] = "/var/lib/libvirt/qemu/nvram";
+
+// The one that it names, or that libvirt would choose for it. Empty if it has none.
+Path variables_file_of(pugi::xml_node domain);
+std::array<Path, 2> usual_variables_of(pugi::xml_node domain);  // for its name: raw, and qcow2
 // QEMU has the tables of an image in its memory, so only a raw file can be written behind its back.
 bool has_raw_variables(pugi::xml_node domain);
 // Why the domain cannot take the file along while it is suspended, or empty. It blocks.

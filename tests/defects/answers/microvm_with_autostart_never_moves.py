@@ -3,10 +3,6 @@
 The control has no autostart.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
-
 from field_lab import CONTROL, SOURCE, run
 from common import attempt
 from domains import Fleet, xml

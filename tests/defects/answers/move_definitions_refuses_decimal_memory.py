@@ -3,10 +3,6 @@
 No fault is needed. The control gives the size in MiB.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
-
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run
 from domains import Fleet, xml
 

@@ -4,10 +4,6 @@
 On libvirt 9.0 its definition has no <nvram>. In the control it names the same file in an <nvram>.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from field_lab import (
     CONTROL,
     DESTINATION,

@@ -2,10 +2,6 @@
 on a socket. Two domains arrive: one with that disk, and one with a serial port on that socket. Both must be
 refused. With `control`, the disk is that of a shut-off domain, and the socket that of db's serial port."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from guards_lab import IS_CONTROL, on
 
 from domains import disk, xml

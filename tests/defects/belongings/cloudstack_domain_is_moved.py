@@ -3,10 +3,6 @@
 The domain has the marks that CloudStack gives it. The control has the default product.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
-
-
 from field_lab import CONTROL, SOURCE, run, wait_until_settled
 from common import attempt
 from domains import Fleet, xml

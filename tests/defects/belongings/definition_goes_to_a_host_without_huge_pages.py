@@ -5,10 +5,6 @@ With `next-boot` the domain runs in ordinary pages, and has been given huge ones
 In the control it runs in huge pages, and is kept from that host. The machine's pool is enlarged meanwhile.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
-
-
 import atexit
 import sys
 

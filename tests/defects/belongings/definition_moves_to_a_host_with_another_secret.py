@@ -2,11 +2,6 @@
 each host draws its own. `--move-definitions` takes the domain there, undefines it at its source, and exits with 0. It
 can then be started nowhere. With `empty`, their secrets have no value. With `control`, they have the source's."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
-
-# Promise:
-
 import sys
 import time
 

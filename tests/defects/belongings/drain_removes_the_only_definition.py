@@ -4,10 +4,6 @@ A plain `virsh migrate --live` leaves the definition and the autostart at home, 
 as a transient one. No fault is needed. The control takes it home with `virsh migrate`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from ownership_lab import Bug, CONTROL, LIVE, SOURCE, attempt, run, within
 from domains import Fleet, TPM
 from harness import wait_for

@@ -3,11 +3,6 @@ definition. `gangway vm label web --group g` names neither, and erases both from
 boot the domain shares pages, and is moved behind its manager's back.
 With `control`, the owner's change is made with `--live --config`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H8
-
-# Promise:
-
 import re
 import sys
 

@@ -1,8 +1,5 @@
 """A move drops the spaces between elements of a domain's metadata. The control uses `virsh migrate`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import xml.etree.ElementTree as ET
 
 

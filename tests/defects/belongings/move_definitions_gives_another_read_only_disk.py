@@ -4,10 +4,6 @@ The two files have one size, and differ in one block. No fault is needed. In the
 is the first, and the domain rightly stays.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run, start_when_settled
 from domains import Fleet, disk, xml
 from harness import wait_for

@@ -4,9 +4,6 @@ That is the XML of `virt-install --boot uefi`. On libvirt 9.0 its definition has
 No fault is needed. The control names the loader and <nvram> in the XML.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import libvirt
 
 from ownership_lab import (

@@ -3,9 +3,6 @@
 The control uses plain `virsh autostart`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import subprocess
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run, use_libvirt_11, within

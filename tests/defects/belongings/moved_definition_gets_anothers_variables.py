@@ -6,9 +6,6 @@ the destination's libvirtd is up to 5 s slow with the first definition. The cont
 hosts one after the other.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import threading
 
 import libvirt

@@ -4,9 +4,6 @@
 disk. No fault is needed. The control attaches the disk to the running domain too.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import libvirt
 import subprocess
 

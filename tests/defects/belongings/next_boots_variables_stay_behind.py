@@ -4,9 +4,6 @@ The administrator has prepared a new file for the next boot, as when keys are en
 another build of OVMF. No fault is needed. The control has no drain.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import libvirt
 import shutil
 

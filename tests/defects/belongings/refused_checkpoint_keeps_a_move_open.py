@@ -4,9 +4,6 @@ The file of the domain's oldest checkpoint is damaged, and libvirtd restarts. li
 the newer checkpoint, which still names its parent. The control damages nothing.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import subprocess
 
 from ownership_lab import Bug, CONTROL, SOURCE, run, say, start_when_settled, within

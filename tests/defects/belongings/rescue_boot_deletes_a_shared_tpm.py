@@ -5,9 +5,6 @@ shared and libvirt does not. The domain is booted once from XML without its TPM,
 control it runs with its TPM, and is refused.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import subprocess
 import sys
 

@@ -5,10 +5,6 @@ The domain is defined with both, and has used them. It is booted once from other
 In the control that other XML has both too.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from field_lab import (
     CONTROL,
     SOURCE,

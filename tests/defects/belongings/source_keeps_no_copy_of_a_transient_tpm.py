@@ -3,10 +3,6 @@
 No fault is needed. The control's domain is persistent.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run
 from domains import Fleet, TPM, xml
 from harness import wait_for

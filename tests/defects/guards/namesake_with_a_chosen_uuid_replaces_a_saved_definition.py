@@ -2,10 +2,6 @@
 UUID that is chosen to have the same 32-bit checksum, and is drained. The stranded domain's saved definition
 must stay its own, and `vm settle` must work. With `control`, the namesake has any UUID."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: I2
-
-
 from guards_lab import IS_CONTROL
 
 import random

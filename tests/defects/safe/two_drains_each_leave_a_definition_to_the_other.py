@@ -3,11 +3,6 @@ with `--move-definitions`, in turn. The first drain ignores its definition, sinc
 own too, since the drained r01 has one. Both exit with 0, and no host that stays has the domain.
 With `control`, r01's definition is undefined between the two drains."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
-
-# Promise:
-
 import sys
 import time
 

@@ -4,9 +4,6 @@ While the source's libvirtd is slow, both hosts list the domain. Somebody undefi
 duplicate, before the handover. The control leaves it alone.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import libvirt
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run

@@ -1,0 +1,111 @@
+#include "libvirt/checks/next_boot.h"
+
+#include <absl/strings/escaping.h>
+
+#include <sstream>
+#include <thread>
+
+#include "libvirt/storage/content.h"
+#include "libvirt/storage/identity.h"
+#include "libvirt/storage/state_files.h"
+#include "libvirt/storage/tpm.h"
+
+namespace gangway::libvirt {
+namespace {
+
+constexpr Duration kPatience = Connection::kTimeout / 2;
+constexpr Duration kPatienceOfPlan = 1s;
+
+// Nothing if the file is still being read then.
+std::optional<std::string> digest_by(Time deadline, const Path& path) {
+  std::optional<std::string> digest;
+  while (!(digest = poll_digest(path)) && now() < deadline) std::this_thread::sleep_for(10ms);
+  return digest ? std::optional(absl::BytesToHexString(*digest)) : std::nullopt;
+}
+
+Error still_reading(const Path& path) {
+  return {Error::kUnknown,
+          "{:.200} is still being read, to compare it with the other host's; try again",
+          path.string()};
+}
+
+// Another need tells of a file that is missing. Any host can ask, so a forbidden file is not read.
+std::string why_not_whole(const std::string& need, const Allowed& allowed, Time deadline) {
+  std::istringstream words(need);
+  std::string kind, first, path;
+  std::getline((words >> kind >> first).ignore(), path, '\0');
+  const Path theirs = first;
+  const auto identity = storage_identity(path);
+  if (identity == theirs.parent_path().string()) return "";
+  if (std::string reason = why_forbidden("read " + path, allowed); !reason.empty() || !identity)
+    return reason;
+  const auto digest = digest_by(deadline, path);
+  if (!digest) throw still_reading(path);
+  if (digest->empty()) return fmt::format("cannot read {:.200}, to compare it", path);
+  if (digest == theirs.filename().string()) return "";
+  return fmt::format("has another base image or medium at {:.200}, with other content", path);
+}
+
+}  // namespace
+
+NextBoot::NextBoot(virConnectPtr connection, pugi::xml_node definition, pugi::xml_node running) {
+  using enum Belonging::Kind;
+  const pugi::xpath_node other_format = definition.select_node(
+      "devices/disk[source[@file|@dev|@volume]]/driver/@type[.!='raw' and .!='qcow2']");
+  if (!running && other_format)
+    throw Error(Error::kInvalid, "a disk has the format {}", other_format.attribute().value());
+  for (const Belonging& item : belongings_of(connection, definition, running)) {
+    const std::string path = item.path;
+    const auto identity = storage_identity(path);
+    const bool may_be_copy =
+        item.kind == kMedium || item.kind == kKernel || (item.kind == kBase && running);
+    if (!identity) {  // so there is nothing to lose, unless its storage is not mounted
+      if (!running && (item.kind == kDisk || item.kind == kBase))
+        throw Error(Error::kNotFound, "there is no {}", path);
+    } else if (can_be_sent(definition, item)) {
+      if (!running) continue;
+      obstacle_ = fmt::format(
+          "its next boot uses {} at {:.200}, which it does not use now and would leave behind; "
+          "shut it down, and start it from its definition",
+          name_of_state(item), path);
+    } else if (item.kind == kTpm && running && !is_local_storage(*identity)) {
+      obstacle_ = kSharedTpm;
+    } else if (may_be_copy && is_local_storage(*identity) &&
+               std::filesystem::is_regular_file(path)) {
+      if (!item.is_optional) copies_.insert(path);
+      // A kernel is compressed, so its sample tells it from another.
+      if (item.kind != kKernel) images_.insert(path);
+    } else if (!item.is_optional) {
+      same_files_.insert(fmt::format("storage {} {}", *identity, path));
+    }
+  }
+}
+
+std::set<std::string> NextBoot::read_copies() const {
+  const Time deadline = now() + kPatience;
+  std::set<std::string> needs;
+  for (const Path& path : images_) {
+    const auto digest = digest_by(deadline, path);
+    if (!digest) throw still_reading(path);
+    if (digest->empty()) throw Error(Error::kFailed, "{:.200} cannot be read", path.string());
+    needs.insert(fmt::format("whole {}/{} {}", storage_identity(path).value_or("gone"), *digest,
+                             path.string()));
+  }
+  return needs;
+}
+
+std::string foresee_whole(const std::string& need, const Allowed& allowed) try {
+  return why_not_whole(need, allowed, now() + kPatienceOfPlan);
+} catch (const Error&) {
+  return "";
+}
+
+void check_copies(const proto::SavedDomain& saved, const Allowed& allowed) {
+  const Time deadline = now() + kPatience;
+  for (const std::string& need : saved.copies()) {
+    const std::string reason = why_not_whole(need, {allowed.begin(), allowed.end()}, deadline);
+    if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
+  }
+}
+
+}  // namespace gangway::libvirt

@@ -1,0 +1,76 @@
+#include "libvirt/storage/belongings.h"
+
+#include <algorithm>
+#include <set>
+
+#include "libvirt/connection/status.h"
+#include "libvirt/storage/open_disks.h"
+#include "libvirt/storage/qcow2.h"
+#include "libvirt/storage/tpm.h"
+#include "libvirt/storage/variables_file.h"
+
+namespace gangway::libvirt {
+namespace {
+
+// Where the XML names a backing file, libvirt heeds that and not the header.
+void add_layers(virConnectPtr connection, pugi::xml_node disk, std::vector<Belonging>& all) {
+  Belonging::Kind kind = disk.child("readonly") ? Belonging::kMedium : Belonging::kDisk;
+  const bool is_optional = !!disk.select_node(kIsOptional);
+  const auto add = [&](const Path& image, bool is_qcow2) {
+    const Path data = is_qcow2 ? header_of(image).value_or(Qcow2Header()).data_file : Path();
+    for (const Path& path : {image, data}) {
+      if (path.is_absolute()) all.push_back({kind, path, is_optional});
+    }
+    kind = Belonging::kBase;
+  };
+  for (pugi::xml_node layer = disk; layer.child("source"); layer = layer.child("backingStore")) {
+    const Path image = path_of_layer(connection, layer);
+    const bool is_qcow2 =
+        image.is_absolute() && layer.select_node("(driver|format)[@type='qcow2']");
+    const bool follows_header = is_qcow2 && !layer.child("backingStore");
+    for (const Path& each : follows_header ? chain_of(image) : std::vector{image})
+      add(each, is_qcow2);
+  }
+}
+
+}  // namespace
+
+std::vector<Belonging> state_files_of(pugi::xml_node domain) {
+  std::vector<Belonging> all;
+  if (const Path path = variables_file_of(domain); !path.empty())
+    all.push_back({Belonging::kVariables, path});
+  if (has_emulated_tpm(domain)) all.push_back({Belonging::kTpm, state_of_tpm(domain)});
+  return all;
+}
+
+std::string_view name_of_state(const Belonging& state) {
+  return state.kind == Belonging::kTpm ? "a TPM's state" : "firmware variables";
+}
+
+std::vector<Belonging> belongings_of(virConnectPtr connection, pugi::xml_node domain,
+                                     pugi::xml_node running) {
+  std::vector<Belonging> all = state_files_of(domain);
+  for (const Belonging& state : state_files_of(running)) {
+    if (state.kind != Belonging::kTpm || !has_state_of_other_version(domain, running))
+      std::erase(all, state);
+  }
+  std::set<Path> open;
+  for (const pugi::xml_node disk : running.child("devices").children("disk"))
+    open.insert(path_of_layer(connection, disk));
+  for (const pugi::xml_node disk : domain.child("devices").children("disk")) {
+    if (!open.contains(path_of_layer(connection, disk))) add_layers(connection, disk, all);
+  }
+  for (const pugi::xpath_node& file : domain.select_nodes("os/kernel|os/initrd|os/shim|os/dtb"))
+    all.push_back({Belonging::kKernel, file.node().child_value()});
+  return all;
+}
+
+pugi::xml_document versions_of(const DomainHandle& domain) {
+  pugi::xml_document versions = xml_without_waiting(domain), next;
+  const Path file = Path(kDefinitions) / fmt::format("{}.xml", virDomainGetName(domain.get()));
+  if (versions.child("domain").attribute("id") && next.load_file(file.c_str()))
+    versions.append_copy(next.child("domain"));
+  return versions;
+}
+
+}  // namespace gangway::libvirt

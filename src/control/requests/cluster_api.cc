@@ -1,6 +1,7 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
+#include "control/inventory/hidden_domains.h"
 #include "control/requests/accepted_store.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
@@ -63,6 +64,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_slow(cluster.racks.slow_resource(host_name));
     host.set_cordoned(records.cordoned(host_name));
     host.set_guests(records.load(host_name).guests);
+    host.set_guests_unknown(may_hide_domains(cluster, host_name));
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);

@@ -54,15 +54,24 @@ Task<Names> namesakes(etcd::Client& etcd, std::string name) {
   co_return keys;
 }
 
-std::string uuid_in(const proto::SavedDomain& saved) {
-  constexpr std::string_view kTag = "<uuid>";
-  const std::string xml = xml_of(saved);
-  const size_t at = xml.find(kTag);
-  return at == xml.npos ? "" : xml.substr(at + kTag.size(), 36);
+std::string text_of(const proto::SavedDomain& saved, std::string_view element) {
+  const std::string xml = xml_of(saved), tag = fmt::format("<{}>", element);
+  const size_t at = xml.find(tag), begin = at + tag.size();
+  return at == xml.npos ? "" : xml.substr(begin, xml.find('<', begin) - begin);
 }
 
-bool has_element(const proto::SavedDomain& saved, std::string_view element, std::string_view text) {
-  return xml_of(saved).find(fmt::format("<{0}>{1}</{0}>", element, text)) != std::string::npos;
+// The saved domain's unique name and its present one, if it has given up `name`.
+std::optional<std::string> if_renamed(const ClusterView& cluster, const proto::SavedDomain& saved,
+                                      const std::string& name) {
+  proto::LibvirtDomain domain;
+  domain.set_name(text_of(saved, "name"));
+  domain.set_uuid(text_of(saved, "uuid"));
+  if (domain.name() != name) return std::nullopt;  // it was asked for by its unique name
+  for (const std::string& host : cluster.inventory.hosts_with(domain.uuid())) {
+    const std::string& present = cluster.inventory.listing(host).domains.at(domain.uuid()).name;
+    if (present != name) return fmt::format("{} (now {})", ledger::unique_name(domain), present);
+  }
+  return std::nullopt;
 }
 
 Error none_is_saved(const std::string& name, const Names& others) {
@@ -91,7 +100,7 @@ Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger,
   const std::array names{ledger::unique_name(domain.libvirt()), domain.name(), plain};
   for (const std::string& name : names) {
     const auto saved = co_await read(ledger, ledger::saved_domain_key(name));
-    if (saved && uuid_in(*saved) == domain.libvirt().uuid()) co_return *saved;
+    if (saved && text_of(*saved, "uuid") == domain.libvirt().uuid()) co_return *saved;
   }
   Names others;
   for (const std::string& key : co_await namesakes(ledger.etcd, plain))
@@ -100,7 +109,8 @@ Task<proto::SavedDomain> saved_definition_of(ledger::Ledger& ledger,
 }
 
 // A domain's key sorts after those that earlier protocols gave it, so the latest wins.
-Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::string name) {
+Task<proto::SavedDomain> saved_definition_named(ClusterView& cluster, std::string name) {
+  ledger::Ledger& ledger = cluster.ledger;
   const std::string own = ledger::saved_domain_key(name);
   std::optional<proto::SavedDomain> only = co_await read(ledger, own);
   Names keys = co_await keys_after(ledger.etcd, own, '/');
@@ -109,8 +119,8 @@ Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::str
   for (const std::string& key : keys) {
     const auto saved = co_await read(ledger, key);
     // A long name has been cut.
-    if (!saved || (unique_name_in(key) != name && !has_element(*saved, "name", name))) continue;
-    found[uuid_in(*saved)] = unique_name_in(key);
+    if (!saved || (unique_name_in(key) != name && text_of(*saved, "name") != name)) continue;
+    found[text_of(*saved, "uuid")] = unique_name_in(key);
     only = saved;
   }
   if (found.size() > 1) {
@@ -119,6 +129,7 @@ Task<proto::SavedDomain> saved_definition_named(ledger::Ledger& ledger, std::str
                 listed(Names(names.begin(), names.end())));
   }
   if (!only) throw none_is_saved(name, {});
+  if (const auto renamed = if_renamed(cluster, *only, name)) throw none_is_saved(name, {*renamed});
   co_return *only;
 }
 

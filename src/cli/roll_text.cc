@@ -25,6 +25,9 @@ std::string step_of(const Roll& roll, const Roll::Rack& rack) {
       return "waiting for its hosts";
     case Roll::Rack::RETURNING:
       return roll.request().return_guests() ? "taking its guests back" : "being uncordoned";
+    case Roll::Rack::DONE:
+      if (rack.cordoned_for().empty()) return "done";
+      return "done, and still cordoned for " + joined(rack.cordoned_for());
     default:
       return absl::AsciiStrToLower(Roll::Rack::Step_Name(rack.step()));
   }
@@ -44,6 +47,15 @@ std::string what_next(const Roll& roll) {
   if (!cordoned.empty()) text += fmt::format("It has cordoned {}.\n", joined(cordoned));
   for (const api::Drain& drain : roll.open_drains())
     text += fmt::format("Drain {} goes on.\n", drain.id());
+  for (const Roll::Rack& rack : roll.racks()) {
+    if (roll.state() != Roll::CANCELLED || rack.step() != Roll::Rack::RUNNING ||
+        !rack.failure().empty())
+      continue;
+    text += fmt::format(
+        "Its command for {} may still run. That rack stays cordoned until the roll's client "
+        "reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n",
+        rack.name(), roll.id());
+  }
   if (roll.state() != Roll::STOPPED) return text;
   const char* advice =
       roll.cause() == Roll::WINDOW ? "Repeat the command in the next window"
@@ -62,6 +74,9 @@ std::string describe_plan(const api::RollPlan& plan) {
     racks.add({rack.name(), std::to_string(rack.guests()), format_bytes(rack.memory_bytes())});
     for (const std::string& obstacle : rack.obstacles())
       notes += fmt::format("The roll would stop at {}. {}.\n", rack.name(), obstacle);
+    if (!rack.shut_down().empty())
+      notes += fmt::format("In {}, these cannot move, and would be asked to shut down: {}.\n",
+                           rack.name(), joined(rack.shut_down()));
     if (!rack.inactive_domains().empty())
       notes += fmt::format("Shut off, and not moved: {}.\n", joined(rack.inactive_domains()));
   }

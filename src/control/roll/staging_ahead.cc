@@ -32,9 +32,27 @@ api::StageRequest request_for(const Roll& roll, const std::string& rack) {
   return request;
 }
 
+bool has_destinations(const Roll& roll) {
+  return roll.request().return_guests() ||
+         std::ranges::count(roll.racks(), Roll::Rack::DONE, &Roll::Rack::step) > 0;
+}
+
 }  // namespace
 
+void explain_lack_of_staging(Roll& roll) {
+  if (roll.state() != Roll::RUNNING || roll.request().without_staging() || has_destinations(roll) ||
+      roll.racks().empty() || roll.racks(0).step() < Roll::Rack::RUNNING)
+    return;
+  uint32_t next = 0;
+  for (Roll::Rack& rack : *roll.mutable_racks()) {
+    if (rack.step() == Roll::Rack::WAITING && next++ < roll.request().at_once())
+      rack.set_waiting_for(
+          "it is not staged, since its guests are to go to a rack that is not done yet");
+  }
+}
+
 Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string actor) {
+  if (!has_destinations(roll)) co_return false;
   bool has_started = false;
   uint32_t next = 0;
   for (Roll::Rack& rack : *roll.mutable_racks()) {
@@ -43,14 +61,16 @@ Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string ac
     proto::DrainRecord drain;
     drain.add_places(rack.name());
     const auto is_anothers = [&](const auto* open) { return open->reason() != request.reason(); };
-    if (!rack.staging().empty() || (request.to().empty() && !roll.request().return_guests()) ||
-        coordinator.records().guests_in(drain).empty() ||
+    if (!rack.staging().empty() || coordinator.records().guests_in(drain).empty() ||
         std::ranges::any_of(stagings_touching(coordinator.records(), drain), is_anothers)) {
       continue;
     }
     api::Drain staging;
     StagingApi stagings(coordinator);
-    if (co_await try_await(stagings.start(request, actor), staging)) continue;
+    if (const auto error = co_await try_await(stagings.start(request, actor), staging)) {
+      rack.set_waiting_for("it is not staged: " + excerpt(error->what()));
+      continue;
+    }
     rack.set_staging(staging.id());
     has_started = true;
   }

@@ -193,7 +193,7 @@ Task<> Settlement::write(std::string actor) {
   }
   // An earlier release may have saved it under another name than the one that the keeper reads.
   if (order.award().defines()) {
-    verdicts.writes[ledger::saved_domain_key(ledger::unique_name(order.definition().libvirt()))] =
+    verdicts.writes[ledger::saved_domain_key(order.definition().libvirt())] =
         order.saved().SerializeAsString();
   }
   // A host that returns meanwhile registers its new boot before it reads a verdict.

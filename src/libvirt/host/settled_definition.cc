@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 
+#include "libvirt/checks/arrival_claim.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/named_disks.h"
@@ -12,6 +13,7 @@
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/storage/kept_state.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -80,16 +82,8 @@ void Settling::define_saved() const {
   const bool is_foreign = request.saved().author() != host;
   const pugi::xml_document xml = parse_foreign_xml(unpack_xml(request.saved()));
   const proto::LibvirtDomain domain = read_definition(xml.child("domain")).libvirt();
-  // Only the handover brings these to another host. libvirt would make new ones without a word, and
-  // the guest would lack the keys to its disks.
-  if (domain.has_own_state()) {
-    throw Error(Error::kConflict,
-                "{0} has a TPM or firmware variables, and no move has brought their state to {1}. "
-                "Wait for the host that has it. Or, if {1} has that state or the guest can do "
-                "without, define it there from `gangway vm definition {0}`, and run `gangway vm "
-                "settle {0} --on {1}` before you start it",
-                guest, host);
-  }
+  const ArrivalClaim claim(unpack_xml(request.saved()));
+  require_state(xml.child("domain"), request, host);
   const std::set<std::string> saved = accesses_of(connection, xml.child("domain"));
   name_disks(xml.child("domain"));
   Allowed vouched = allowed;  // its author has shown nothing about the files that were named
@@ -105,6 +99,7 @@ void Settling::define_saved() const {
   if (request.only_check()) return;
   remove_placeholder(connection, uuid);
   if (is_foreign) set_left_state_aside(connection, xml.child("domain"), allowed);
+  if (!is_foreign) put_back_tpm_of_spare(xml.child("domain"));
   define(connection, print_xml(xml.child("domain")));
 }
 
@@ -129,6 +124,7 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
   const DomainHandle defined = get_domain(connection, settling.uuid);
   add_checkpoints(defined, request.saved());
   set_autostart(defined, request.saved().autostart());
+  give_autostart_once(defined, request.saved().autostart_once());
 }
 
 }  // namespace gangway::libvirt

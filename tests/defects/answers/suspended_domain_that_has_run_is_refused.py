@@ -4,9 +4,6 @@ refused, since "it arrived here suspended". It did not, and the remedy that is g
 `control` has a disk that is not shareable.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
 from recorded_case import IS_CONTROL, main, need
 
 

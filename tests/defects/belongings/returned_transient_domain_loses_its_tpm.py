@@ -3,10 +3,6 @@
 The destination loses power at the handover. The control's domain is persistent.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
-
 from ownership_lab import (
     Bug,
     CONTROL,

@@ -3,9 +3,6 @@
 The source loses power in the pause. The control names the loader and <nvram> in the XML.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
-
 import libvirt
 
 from ownership_lab import (

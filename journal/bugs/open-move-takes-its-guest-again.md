@@ -1,7 +1,8 @@
-# An open `vm move` takes its guest again, and undoes a newer move
-Cause: answers. State: open.
+# An open `vm move` takes its guest again
+Cause: answers. State: fixed.
 
-**Found by.** An independent review of the record of clients' requests.
-**How it showed.** With no fault, `vm move web db --to A` had moved web, and was still sending db. `vm move web --to HOME` brought web back, and exited with 0. Seconds later the older drain moved it to A again. When the newer drain stayed open too, for another guest, the two passed web back and forth: 17 moves in about half a minute, each with its pause. The newer command still exited with 0.
-**What caused it.** `is_routed_from()` in `ledger/rules/routes.h` holds whenever a guest is on its route's source, even if that drain has moved it already. `contested_guest()` lets the newer request in, since the guest is not on that source just then. `uncordon --return` uses the same routes (only read).
+**Found by.** An independent check of clients' requests.
+**How it showed.** A guest that was moved back was taken away again. Two open moves passed it to and fro 17 times.
+**What caused it.** A route applied whenever its guest was on its source.
+**The fix.** A route is done once one of its moves has committed.
 **The test.** `tests/defects/routes/open_move_takes_its_guest_again.py`

@@ -75,6 +75,10 @@ void Records::observe_moves() {
   };
   ledger.moves.observe(
       [this, key_of](const std::string& name, const auto* before, const auto* after) {
+        for (const auto& [move, sign] : {std::pair(before, -1), std::pair(after, +1)}) {
+          if (move && move->outcome() == proto::MoveRecord::COMMITTED)
+            add_count(commits_, fmt::format("{} {}", move->gang(), move->guest()), sign);
+        }
         if (before) {
           Names& moves = moves_of_[key_of(*before)];
           moves.erase(name);

@@ -88,7 +88,7 @@ class Records {
   std::vector<std::string> answer_keys(const Names& hosts) const;  // of those that are registered
   std::vector<std::string> guests_in(const proto::DrainRecord& drain) const;  // owned there
   bool covers(const proto::DrainRecord& drain, std::string_view host) const;
-  // Whether the drain is to take that guest away from that host.
+  // Whether the drain is to take that guest away from that host. A route is taken only once.
   bool evicts(const proto::DrainRecord& drain, std::string_view guest, std::string_view host) const;
 
   const Names& open_drains() const { return open_drains_; }
@@ -153,6 +153,7 @@ class Records {
   absl::flat_hash_map<std::string, Time> started_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
   absl::node_hash_map<std::string, Names> moves_of_;
+  Counts commits_;  // by "GANG GUEST"
   std::map<proto::GuestRecord::State, uint32_t> states_;
   uint32_t images_ = 0;
   std::function<void()> wake_;

@@ -18,6 +18,7 @@ namespace gangway::control {
 namespace {
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
+constexpr uint64_t kNoCap = 100'000'000'000'000;
 constexpr size_t kMaxObstacles = 20;
 // These count from the dry run's start. `gangway` waits 30 s for a plan.
 constexpr Duration kWaitForReadings = 10s;
@@ -337,7 +338,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
       }
     }
   }
-  Plan plan = co_await plan_with_same_copies(cluster, survey, std::move(request), began);
+  Plan plan = co_await plan_with_same_copies(cluster, survey, request, began);
   // Definitions move last, so they give way to running domains of their names.
   const PlannedNames running = names_in(cluster.records, plan);
   const auto clashes = [&](auto& each) {
@@ -364,6 +365,14 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
   if (!is_routed(drain)) foresee_shutdowns(cluster, stuck, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
+  if (deadline_seconds > 0 && !plan.totals.meets_deadline() && plan.totals.deadline_obstacle().empty()) {
+    request.drain.set_cap_bits_per_second(kNoCap);
+    const Plan fastest = co_await make_plan(cluster, survey, request);
+    if (const double least = fastest.totals.seconds(); least > deadline_seconds) {
+      plan.totals.clear_cap_for_deadline();
+      plan.totals.set_deadline_obstacle("its hosts need about " + format_duration(from_seconds(least)));
+    }
+  }
   co_return std::move(plan.totals);
 }
 

@@ -52,7 +52,7 @@ google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& re
     if (gone.size() == kMaxGone) break;
     const proto::GuestRecord* guest = records.guest(route.guest());
     if (guest != nullptr &&
-        (guest->owner() == route.source() || records.is_in(route.destination(), guest->owner()))) {
+        (records.evicts(drain, route.guest(), guest->owner()) || records.is_in(route.destination(), guest->owner()))) {
       continue;
     }
     api::Straggler& entry = *gone.Add();

@@ -32,30 +32,6 @@ void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& 
               listed(drain.places()), reason);
 }
 
-// Returns the drain that a request with this id has joined or started; nothing if there is none.
-// Throws Error::kConflict if that request named other places.
-std::string drain_of_request(const Records& records, const proto::DrainRecord& draft,
-                             const api::DrainRequest& request) {
-  for (const auto& [name, event] : records.events.all()) {
-    if (request.request_id() != 0 && event.record.request_id() == request.request_id() &&
-        records.ledger.drains.find(event.record.drain()) != nullptr) {
-      if (event.record.subject() != listed(subjects_of(draft)) || event.record.kind() == "staging")
-        throw Error(Error::kConflict, "that request_id has joined drain {}", event.record.drain());
-      return event.record.drain();
-    }
-  }
-  // Hosts may still have that drain's key, and the moves of its id are deleted.
-  if (records.ledger.retired.revision(draft.gang().id()) != 0) {
-    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept",
-                draft.gang().id());
-  }
-  const auto* earlier = records.ledger.drains.find(draft.gang().id());
-  if (earlier == nullptr) return "";
-  if (earlier->kind() != draft.kind() || subjects_of(*earlier) != subjects_of(draft))
-    throw Error(Error::kConflict, "that request_id has started drain {}", draft.gang().id());
-  return draft.gang().id();
-}
-
 std::string describe_start(const proto::DrainRecord& drain) {
   const std::string what = drain.kind() == State::MOVE_GUESTS
                                ? "to move to " + listed(drain.targets())
@@ -183,12 +159,12 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   if (request.places().empty()) co_await reconciler->cluster.await_polled();
-  proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
-  if (const std::string id = drain_of_request(records_, drain, request); !id.empty()) {
+  if (const std::string id = drain_of_request(records_, request); !id.empty()) {
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
   uncordon.check();
+  proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   resolve_deadline(request);
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
@@ -224,7 +200,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   drain.set_started_after(ledger_.cache.revision());
   std::string id;
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    id = drain_of_request(records_, drain, request);  // another with its id may have overtaken it
+    id = drain_of_request(records_, request);  // another with its id may have overtaken it
     if (!id.empty()) return {};
     check_wanted();
     const auto* same = same_drain(records_, drain);
@@ -252,6 +228,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
         event.request_id = request.request_id();  // its id is the staging's, and not made from that
         revision = ledger_.drains.revision(id);
       }
+      if (revision == 0) check_may_open_another(records_);
       cancel_overtaken_stagings(records_, record, transaction);
       ledger_.drains.put(transaction, id, revision, record);
       return event;
@@ -265,6 +242,11 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
       return {};
     event.kind = homes.empty() ? "cordon" : "uncordon";
     event.text = homes.empty() ? "takes no more guests" : "takes guests again";
+    if (drain.kind() == State::MOVE_GUESTS) {
+      event.kind = "drain";
+      event.text = "asked again to move to " + listed(drain.targets());
+      ledger_.drains.put(transaction, id, ledger_.drains.revision(id), *same);  // no write, no event
+    }
     event.request_id = request.request_id();
     return event;
   });

@@ -17,6 +17,8 @@ constexpr Duration kDefaultPause = 300ms;
 constexpr Duration kMinPause = 1ms;
 constexpr Duration kMaxPause = 24h;
 constexpr size_t kMaxReasonBytes = 500;
+// A host takes no more than 256 gangs from its leader. The rest is for the doctor's trials.
+constexpr size_t kMaxOpen = 250;
 constexpr size_t kMaxPlaces = 100;  // they are cordoned in the transaction that starts the drain
 
 // The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
@@ -39,6 +41,21 @@ uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& dra
   return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
 }
 
+std::string drain_id(uint64_t number) { return fmt::format("d-{:010x}", number % (uint64_t{1} << 40)); }
+
+// What a request names, as its drain would have it.
+proto::DrainRecord outline_of(const api::DrainRequest& request) {
+  const auto sorted = [](const auto& names) { return Names(names.begin(), names.end()); };
+  proto::DrainRecord drain;
+  for (const std::string& place : sorted(request.places())) drain.add_places(place);
+  for (const std::string& guest : sorted(request.guests())) drain.add_routes()->set_guest(guest);
+  const bool returns = !request.return_to().empty();
+  if (!returns && request.guests().empty()) return drain;
+  drain.set_kind(returns ? proto::DrainRecord::RETURN_GUESTS : proto::DrainRecord::MOVE_GUESTS);
+  for (const std::string& place : sorted(returns ? request.return_to() : request.to())) drain.add_targets(place);
+  return drain;
+}
+
 proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& request) {
   if (!proto::Gang::Dedup_IsValid(request.dedup())) {
     throw Error(Error::kInvalid, "deduplication must be rack, host or off");
@@ -48,7 +65,7 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
   check_max_pause(pause);
   proto::Gang gang;
   const uint64_t number = request.request_id() != 0 ? request.request_id() : random_id();
-  gang.set_id(fmt::format("d-{:010x}", number % (uint64_t{1} << 40)));
+  gang.set_id(drain_id(number));
   gang.set_secret(random_id());
   gang.set_dedup(request.dedup());
   gang.set_verify_full(request.verify_full());
@@ -79,6 +96,38 @@ void check_max_pause(uint64_t microseconds) {
       std::cmp_greater(microseconds, kMaxPause / 1us)) {
     throw Error(Error::kInvalid, "the longest pause must be between 1ms and 24h");
   }
+}
+
+std::string drain_of_request(const Records& records, const api::DrainRequest& request) {
+  if (request.request_id() == 0) return "";
+  const proto::DrainRecord named = outline_of(request);
+  const auto has_its_routes = [&](const proto::DrainRecord& earlier) {
+    return earlier.kind() == named.kind() && std::ranges::equal(earlier.targets(), named.targets()) &&
+           std::ranges::includes(earlier.routes(), named.routes(), {}, &ledger::Route::guest, &ledger::Route::guest);
+  };
+  for (const auto& [name, stored] : records.events.all()) {
+    const proto::EventRecord& event = stored.record;
+    if (event.request_id() != request.request_id()) continue;
+    const auto* joined = records.ledger.drains.find(event.drain());
+    if (joined == nullptr) continue;
+    if (event.subject() != listed(subjects_of(named)) || event.kind() == "staging" || !has_its_routes(*joined))
+      throw Error(Error::kConflict, "that request_id has joined drain {}", event.drain());
+    return event.drain();
+  }
+  std::string id = drain_id(request.request_id());
+  // Hosts may still have that drain's key, and the moves of its id are deleted.
+  if (records.ledger.retired.revision(id) != 0)
+    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept", id);
+  const auto* earlier = records.ledger.drains.find(id);
+  if (earlier == nullptr) return "";
+  if (!has_its_routes(*earlier) || subjects_of(*earlier) != subjects_of(named))
+    throw Error(Error::kConflict, "that request_id has started drain {}", id);
+  return id;
+}
+
+void check_may_open_another(const Records& records) {
+  if (records.open_drains().size() + records.open_stagings().size() < kMaxOpen) return;
+  throw Error(Error::kConflict, "{} drains, moves and stagings are open, which is the most; wait for one, or name several guests in one command", kMaxOpen);
 }
 
 void resolve_deadline(api::DrainRequest& request) {

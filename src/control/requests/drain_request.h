@@ -27,6 +27,13 @@ proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
 // Throws Error::kConflict if the request sets a limit that the open drain does not keep.
 void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& request);
 
+// The drain that a request with this id has joined or started; nothing if there is none. It depends
+// on nothing that has changed since. Throws Error::kConflict if that request named something else.
+std::string drain_of_request(const Records& records, const api::DrainRequest& request);
+
+// Throws Error::kConflict if too many drains and stagings are open.
+void check_may_open_another(const Records& records);
+
 // Sets `deadline_seconds` to what is left until `deadline_unix_ms`, if the request has that.
 void resolve_deadline(api::DrainRequest& request);
 

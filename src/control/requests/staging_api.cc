@@ -1,5 +1,7 @@
 #include "control/requests/staging_api.h"
 
+#include <absl/strings/str_split.h>
+
 #include "control/drain/dry_run.h"
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
@@ -106,9 +108,13 @@ DrainRecord draft_staging(const ClusterView& cluster, const api::StageRequest& r
 std::string staging_of_request(const Records& records, const api::StageRequest& request) {
   for (const auto& [name, event] : records.events.all()) {
     if (request.request_id() == 0 || event.record.request_id() != request.request_id()) continue;
-    const DrainRecord& earlier = value_at(records.ledger.drains.all(), event.record.drain()).record;
-    const auto is_its = [&](const auto& place) { return has(earlier.staging().places(), place); };
-    if (std::ranges::all_of(request.places(), is_its) && earlier.has_staging())
+    // The event has the places, since a drain that has finished keeps no staging.
+    const Names staged = absl::StrSplit(event.record.subject(), ' ');
+    const DrainRecord* earlier = records.ledger.drains.find(event.record.drain());
+    const auto is_its = [&](const auto& place) {
+      return has(earlier->staging().places(), place) || staged.contains(place) || staged.contains(records.rack_of(place));
+    };
+    if (earlier != nullptr && event.record.kind() == "staging" && std::ranges::all_of(request.places(), is_its))
       return event.record.drain();
     throw Error(Error::kConflict, "that request_id has been used for another request");
   }
@@ -135,6 +141,7 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
     if (is_new) {
       if (ledger.drains.revision(id) != 0 || ledger.retired.revision(id) != 0)
         throw Error(Error::kConflict, "that request_id has started drain {}", id);
+      check_may_open_another(records_);
       record.set_started_by(actor);
       record.set_started_unix_ms(unix_ms());
       record.set_started_after(ledger.cache.revision());

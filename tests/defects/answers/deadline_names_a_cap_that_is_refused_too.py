@@ -1,9 +1,6 @@
 """If the hosts bound the plan, and not the cap, a missed --deadline still names a cap. The drain is then
 refused at that cap, and names another. Control: the cap bounds the plan."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

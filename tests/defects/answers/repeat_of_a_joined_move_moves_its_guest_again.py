@@ -6,9 +6,6 @@ remembered only by its event, and one that joins a move writes nothing, so it ge
 In `control` the request starts the first move itself.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F3
-
 from fleet_lab import judge
 from recorded_case import IS_CONTROL, need
 from recorded_lab import Rig

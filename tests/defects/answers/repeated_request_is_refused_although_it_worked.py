@@ -5,9 +5,6 @@ Three cases: the moved guest has since been shut off; its destination has since 
 cordoned; a staging's drain has since ended. `control` repeats each before that change.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F3
-
 from recorded_case import IS_CONTROL, main, need
 
 LIMITS = dict(cap_bits_per_second=40 * 10**6, max_pause_us=30 * 10**6)

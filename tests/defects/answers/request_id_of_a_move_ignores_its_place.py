@@ -1,9 +1,6 @@
 """docs/api.md: a reused request_id gets 409 if it names other places, and a repeat gets the first result.
 For `guests` with `to`, neither holds. Control: a plain repeat, with nothing changed."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F3
-
 from fleet_lab import WITH_TRIGGER, judge, site, wait_for
 from https import Api
 

@@ -5,8 +5,7 @@ leaders tell them. No guest of that drain can move.
 control: 255 are open.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
+# Slow: it starts 257 domains.
 
 from concurrent.futures import ThreadPoolExecutor
 

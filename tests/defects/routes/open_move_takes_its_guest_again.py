@@ -5,9 +5,6 @@ A route is never marked as done: its drain moves the guest whenever that is on t
 In `control` the first drain has ended before web is moved back.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
-
 from fleet_lab import judge
 from recorded_case import IS_CONTROL, need
 from recorded_lab import Rig

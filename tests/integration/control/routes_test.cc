@@ -53,5 +53,19 @@ TEST_F(DomainsTest, ADrainIsKeptForAsLongAsItsCordon) {
   });
 }
 
+TEST_F(CoordinatorTest, NoMoreDrainsAreOpenedThanAHostWouldTake) {
+  test([&]() -> Task<> {
+    proto::DrainRecord paused;
+    paused.set_state(proto::DrainRecord::PAUSED);
+    paused.set_cap_bits_per_second(kDefaultCap);
+    paused.add_places("r1");
+    for (int i = 0; i < 250; ++i) {
+      paused.mutable_gang()->set_id(fmt::format("d-{}", i));
+      co_await store_.put(control_->ledger.drains.key(paused.gang().id()), paused.SerializeAsString());
+    }
+    EXPECT_EQ(co_await failure_of(start(request("r2"))), Error::kConflict);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

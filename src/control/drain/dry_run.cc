@@ -365,12 +365,14 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   plan.totals.mutable_inactive_domains()->Add(staying.begin(), staying.end());
   if (!is_routed(drain)) foresee_shutdowns(cluster, stuck, plan.totals);
   if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
-  if (deadline_seconds > 0 && !plan.totals.meets_deadline() && plan.totals.deadline_obstacle().empty()) {
+  if (deadline_seconds > 0 && !plan.totals.meets_deadline() &&
+      plan.totals.deadline_obstacle().empty()) {
     request.drain.set_cap_bits_per_second(kNoCap);
     const Plan fastest = co_await make_plan(cluster, survey, request);
     if (const double least = fastest.totals.seconds(); least > deadline_seconds) {
       plan.totals.clear_cap_for_deadline();
-      plan.totals.set_deadline_obstacle("its hosts need about " + format_duration(from_seconds(least)));
+      plan.totals.set_deadline_obstacle("its hosts need about " +
+                                        format_duration(from_seconds(least)));
     }
   }
   co_return std::move(plan.totals);

@@ -51,8 +51,8 @@ google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& re
   for (const ledger::Route& route : drain.routes()) {
     if (gone.size() == kMaxGone) break;
     const proto::GuestRecord* guest = records.guest(route.guest());
-    if (guest != nullptr &&
-        (records.evicts(drain, route.guest(), guest->owner()) || records.is_in(route.destination(), guest->owner()))) {
+    if (guest != nullptr && (records.evicts(drain, route.guest(), guest->owner()) ||
+                             records.is_in(route.destination(), guest->owner()))) {
       continue;
     }
     api::Straggler& entry = *gone.Add();

@@ -245,7 +245,8 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
     if (drain.kind() == State::MOVE_GUESTS) {
       event.kind = "drain";
       event.text = "asked again to move to " + listed(drain.targets());
-      ledger_.drains.put(transaction, id, ledger_.drains.revision(id), *same);  // no write, no event
+      ledger_.drains.put(transaction, id, ledger_.drains.revision(id),
+                         *same);  // no write, no event
     }
     event.request_id = request.request_id();
     return event;

@@ -41,7 +41,9 @@ uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& dra
   return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
 }
 
-std::string drain_id(uint64_t number) { return fmt::format("d-{:010x}", number % (uint64_t{1} << 40)); }
+std::string drain_id(uint64_t number) {
+  return fmt::format("d-{:010x}", number % (uint64_t{1} << 40));
+}
 
 // What a request names, as its drain would have it.
 proto::DrainRecord outline_of(const api::DrainRequest& request) {
@@ -52,7 +54,8 @@ proto::DrainRecord outline_of(const api::DrainRequest& request) {
   const bool returns = !request.return_to().empty();
   if (!returns && request.guests().empty()) return drain;
   drain.set_kind(returns ? proto::DrainRecord::RETURN_GUESTS : proto::DrainRecord::MOVE_GUESTS);
-  for (const std::string& place : sorted(returns ? request.return_to() : request.to())) drain.add_targets(place);
+  for (const std::string& place : sorted(returns ? request.return_to() : request.to()))
+    drain.add_targets(place);
   return drain;
 }
 
@@ -102,22 +105,26 @@ std::string drain_of_request(const Records& records, const api::DrainRequest& re
   if (request.request_id() == 0) return "";
   const proto::DrainRecord named = outline_of(request);
   const auto has_its_routes = [&](const proto::DrainRecord& earlier) {
-    return earlier.kind() == named.kind() && std::ranges::equal(earlier.targets(), named.targets()) &&
-           std::ranges::includes(earlier.routes(), named.routes(), {}, &ledger::Route::guest, &ledger::Route::guest);
+    return earlier.kind() == named.kind() &&
+           std::ranges::equal(earlier.targets(), named.targets()) &&
+           std::ranges::includes(earlier.routes(), named.routes(), {}, &ledger::Route::guest,
+                                 &ledger::Route::guest);
   };
   for (const auto& [name, stored] : records.events.all()) {
     const proto::EventRecord& event = stored.record;
     if (event.request_id() != request.request_id()) continue;
     const auto* joined = records.ledger.drains.find(event.drain());
     if (joined == nullptr) continue;
-    if (event.subject() != listed(subjects_of(named)) || event.kind() == "staging" || !has_its_routes(*joined))
+    if (event.subject() != listed(subjects_of(named)) || event.kind() == "staging" ||
+        !has_its_routes(*joined))
       throw Error(Error::kConflict, "that request_id has joined drain {}", event.drain());
     return event.drain();
   }
   std::string id = drain_id(request.request_id());
   // Hosts may still have that drain's key, and the moves of its id are deleted.
   if (records.ledger.retired.revision(id) != 0)
-    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept", id);
+    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept",
+                id);
   const auto* earlier = records.ledger.drains.find(id);
   if (earlier == nullptr) return "";
   if (!has_its_routes(*earlier) || subjects_of(*earlier) != subjects_of(named))
@@ -127,7 +134,10 @@ std::string drain_of_request(const Records& records, const api::DrainRequest& re
 
 void check_may_open_another(const Records& records) {
   if (records.open_drains().size() + records.open_stagings().size() < kMaxOpen) return;
-  throw Error(Error::kConflict, "{} drains, moves and stagings are open, which is the most; wait for one, or name several guests in one command", kMaxOpen);
+  throw Error(Error::kConflict,
+              "{} drains, moves and stagings are open, which is the most; wait for one, or name "
+              "several guests in one command",
+              kMaxOpen);
 }
 
 void resolve_deadline(api::DrainRequest& request) {

@@ -112,9 +112,11 @@ std::string staging_of_request(const Records& records, const api::StageRequest& 
     const Names staged = absl::StrSplit(event.record.subject(), ' ');
     const DrainRecord* earlier = records.ledger.drains.find(event.record.drain());
     const auto is_its = [&](const auto& place) {
-      return has(earlier->staging().places(), place) || staged.contains(place) || staged.contains(records.rack_of(place));
+      return has(earlier->staging().places(), place) || staged.contains(place) ||
+             staged.contains(records.rack_of(place));
     };
-    if (earlier != nullptr && event.record.kind() == "staging" && std::ranges::all_of(request.places(), is_its))
+    if (earlier != nullptr && event.record.kind() == "staging" &&
+        std::ranges::all_of(request.places(), is_its))
       return event.record.drain();
     throw Error(Error::kConflict, "that request_id has been used for another request");
   }

@@ -61,7 +61,8 @@ TEST_F(CoordinatorTest, NoMoreDrainsAreOpenedThanAHostWouldTake) {
     paused.add_places("r1");
     for (int i = 0; i < 250; ++i) {
       paused.mutable_gang()->set_id(fmt::format("d-{}", i));
-      co_await store_.put(control_->ledger.drains.key(paused.gang().id()), paused.SerializeAsString());
+      co_await store_.put(control_->ledger.drains.key(paused.gang().id()),
+                          paused.SerializeAsString());
     }
     EXPECT_EQ(co_await failure_of(start(request("r2"))), Error::kConflict);
   });

@@ -144,7 +144,9 @@ bool Records::covers(const proto::DrainRecord& drain, std::string_view host) con
 
 bool Records::evicts(const proto::DrainRecord& drain, std::string_view guest,
                      std::string_view host) const {
-  return covers(drain, host) || ledger::is_routed_from(drain, guest, host);
+  return covers(drain, host) ||
+         (ledger::is_routed_from(drain, guest, host) &&
+          !commits_.contains(fmt::format("{} {}", drain.gang().id(), guest)));
 }
 
 const proto::DrainRecord* Records::drain_of(std::string_view host) const {

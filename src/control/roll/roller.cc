@@ -6,6 +6,7 @@
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
 #include "control/roll/hosts_back.h"
+#include "control/roll/rack_steps.h"
 #include "control/roll/staging_ahead.h"
 
 namespace gangway::control {
@@ -16,53 +17,6 @@ using api::Roll;
 // For a rack that has been emptied to be safe, or for a drain to be allowed. A change of
 // coordinator or a restart of a daemon is over by then.
 constexpr Duration kPatience = 2min;
-constexpr int kMaxStayed = 50;  // they go into the roll's record
-
-void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
-  rack.set_step(step);
-  rack.set_since_unix_ms(unix_ms());
-  rack.clear_failure();
-  if (step != Roll::Rack::DRAINING && step != Roll::Rack::RETURNING) return;
-  rack.set_request_id(random_id());
-  rack.clear_drain();
-  rack.clear_boots();
-}
-
-void count_work(Roll::Rack& rack) {
-  rack.set_work_seconds(rack.work_seconds() +
-                        std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
-}
-
-void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
-  rack.clear_stayed();
-  for (const auto* guests : {&drain.lost(), &drain.refusals(), &drain.gone()}) {
-    for (api::Straggler guest : *guests) {
-      guest.set_reason(excerpt(guest.reason()));
-      if (rack.stayed_size() < kMaxStayed) *rack.add_stayed() = std::move(guest);
-    }
-  }
-}
-
-std::string why_it_failed(const api::Drain& drain) {
-  if (drain.result() == proto::DrainRecord::CANCELLED) return "was cancelled";
-  if (drain.moves().lost() > 0) return "has seen guests go down";
-  if (drain.result() == proto::DrainRecord::DRAINED) return "";
-  if (drain.moves().refused() > 0) return "has left guests behind";
-  return "is not complete: " +
-         (drain.stalled_on().empty() ? drain.not_safe_because() : drain.stalled_on());
-}
-
-// The racks that are done show how long the commands take.
-std::string why_too_late(const Roll& roll, double drain_seconds) {
-  double work = 0;
-  for (const Roll::Rack& rack : roll.racks()) work = std::max(work, rack.work_seconds());
-  const Duration needed = from_seconds(drain_seconds + work);
-  const Duration left = std::max<int64_t>(0, roll.until_unix_ms() - unix_ms()) * 1ms;
-  if (roll.until_unix_ms() == 0 || needed < left) return "";
-  if (left == 0s) return "the window has ended";
-  return fmt::format("it would take about {}, and the window has {} left", format_duration(needed),
-                     format_duration(left));
-}
 
 }  // namespace
 

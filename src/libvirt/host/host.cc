@@ -26,6 +26,7 @@
 #include "libvirt/inventory/listing.h"
 #include "libvirt/inventory/shut_off.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/migration/dead_entry.h"
 #include "libvirt/migration/instances.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
@@ -49,6 +50,14 @@ class Host final : public guest::DomainHost {
     std::vector<Listed> listed = ask_host("listing domains", "", libvirt::list);
     std::erase_if(listed, [](const Listed& each) {
       return each.motion == Motion::kShutOff && is_placeholder(each.name);
+    });
+    // A libvirtd that starts ends every other arrival that has not finished, but overlooks these.
+    std::erase_if(listed, [this](const Listed& each) {
+      const auto clear = [](const DomainHandle& domain) {
+        return clear_if_dead_entry(domain.get());
+      };
+      return each.motion == Motion::kArriving && is_dead_entry(each.name) &&
+             with_domain("removing a dead entry", each.uuid, clear);
     });
     return listed;
   }

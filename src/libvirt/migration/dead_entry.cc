@@ -12,23 +12,24 @@ namespace fs = std::filesystem;
 
 constexpr Duration kBetweenWarnings = 1min;
 
-// A live start has such a status too, for a moment. But the running libvirtd has written that.
-bool is_dead_entry(const std::string& name, const Path& status) {
-  const std::optional<fs::file_time_type> started = start_of_libvirtd();
-  if (!started || !read_status(name).select_node("domstatus[@pid='0']")) return false;
-  std::error_code gone;
-  return fs::last_write_time(status, gone) < *started && !gone;
-}
+Path status_of(const std::string& name) { return Path(kStateDirectory) / (name + ".xml"); }
 
 }  // namespace
 
+// A live start has such a status too, for a moment. But the running libvirtd has written that.
+bool is_dead_entry(const std::string& name) {
+  const std::optional<fs::file_time_type> started = start_of_libvirtd();
+  if (!started || !read_status(name).select_node("domstatus[@pid='0']")) return false;
+  std::error_code gone;
+  return fs::last_write_time(status_of(name), gone) < *started && !gone;
+}
+
 bool clear_if_dead_entry(virDomainPtr domain) {
   const std::string name = virDomainGetName(domain);
-  const Path status = Path(kStateDirectory) / (name + ".xml");
-  if (!is_dead_entry(name, status)) return false;
+  if (!is_dead_entry(name)) return false;
   // Finish is the one call that a migration's job lets in.
   if (awaits_finish(name)) cancel_arrival(virDomainGetConnect(domain), name);
-  if (!is_dead_entry(name, status)) {
+  if (!is_dead_entry(name)) {
     spdlog::info("removed libvirt's entry of an arrival that has no QEMU: guest={}", name);
     return true;
   }
@@ -36,7 +37,7 @@ bool clear_if_dead_entry(virDomainPtr domain) {
   if (now() < next_warning.load()) return false;
   next_warning = now() + kBetweenWarnings;
   spdlog::warn("libvirt lists a domain that has no QEMU; delete {}, and then restart libvirtd",
-               status.string());
+               status_of(name).string());
   return false;
 }
 

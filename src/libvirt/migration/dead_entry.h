@@ -7,6 +7,8 @@
 
 namespace gangway::libvirt {
 
+bool is_dead_entry(const std::string& name);  // it does not call libvirt
+
 // Removes that domain's entry if it is dead, and returns whether it did. If it cannot, it logs what
 // an administrator must do. It is for the work of a Connection's call.
 bool clear_if_dead_entry(virDomainPtr domain);

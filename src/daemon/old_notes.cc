@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/upgrade.h"
+#include "libvirt/migration/notes.h"
 #include "proto/upgrade.pb.h"
 
 namespace gangway::daemon {
@@ -54,6 +55,15 @@ proto::MoveFile file_for(const proto::OldDomainNote& note, const std::string& uu
   return file;
 }
 
+// Only a domain with these notes is ever resumed, and they are now kept beside libvirt's state.
+void carry_hold_over(const Path& root, const Path& directory) {
+  if (!fs::exists(directory / "hold") || !fs::exists(directory / libvirt::kProcessNote)) return;
+  const Path notes = root / libvirt::notes_of(directory).relative_path();
+  fs::create_directories(notes);
+  for (const char* name : {libvirt::kProcessNote, "hold"})
+    replace_unsynced_file(notes / name, read_file(directory / name));
+}
+
 }  // namespace
 
 Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::MoveFiles& files,
@@ -76,8 +86,11 @@ Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::Move
   for (const Path& file : old) {
     const std::string uuid = file.stem();
     if (!ledger::is_uuid(uuid) || files.find(uuid) != nullptr) continue;
-    if (const auto note = read_note(root, uuid, self.boot_id))
-      co_await files.write(file_for(*note, uuid, run_dir, self.host));
+    const auto note = read_note(root, uuid, self.boot_id);
+    if (!note) continue;
+    const proto::MoveFile converted = file_for(*note, uuid, run_dir, self.host);
+    carry_hold_over(root, run_dir / fmt::format("{:016x}", converted.instance()));
+    co_await files.write(converted);
   }
   for (size_t i = 0; i < old.size(); ++i) {
     fs::remove(old[i]);

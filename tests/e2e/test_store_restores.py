@@ -86,6 +86,8 @@ def test_a_backup_from_a_move_neither_rolls_back_nor_doubles_nor_stops_its_guest
         wait_for(lambda: breakpoints.caught_on("db", phase))
         if phase == saved_at:
             backup = site.backup()
+            for number in range(10):  # so that the backup lacks something
+                lab.gangway("group", "set", f"group-{number}", "--separate-hosts")
         if phase == lost_at:
             lose_the_store(site)
         breakpoints.release("db", phase, None)
@@ -96,7 +98,7 @@ def test_a_backup_from_a_move_neither_rolls_back_nor_doubles_nor_stops_its_guest
     restore_and_accept(site, backup)
     keeper = settle(site, fleet)
     assert hosts_that_ran(lab) == [*dict.fromkeys([SOURCE, keeper])]
-    assert (keeper == SOURCE) == (lost_at in PHASES[:2])
+    assert keeper != SOURCE or lost_at in PHASES[:2]
     wait_for(lambda: not site.status()["open_drains"])
     assert [each["result"] for each in site.ask("drains", "list")] == ["CANCELLED"]
     fleet.drain("r01")

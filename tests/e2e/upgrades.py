@@ -36,6 +36,8 @@ def assert_includes(new, old, path=""):
     """Replies may have gained fields, and lists may have grown. Safety is judged anew."""
     if isinstance(old, dict):
         for key in old.keys() - {"safe_to_switch_off", "not_safe_because", "inactive_domains"}:
+            if (key, old[key]) == ("other_holder", ""):  # a verdict no longer has this field
+                continue
             assert_includes(new[key], old[key], f"{path}/{key}")
     elif isinstance(old, list):
         for i, each in enumerate(old):
@@ -115,7 +117,7 @@ def check_upgraded(fleet, protocol, before, processes, bring_back):
     """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two."""
     lab = fleet.lab
     fleet.wait_until_live((HOME, *OTHERS))
-    wait_for(lambda: not move_files(lab))
+    wait_for(lambda: move_files(lab) == (set() if protocol < 7 else {LOST}))
     assert processes_of(fleet) == processes
     active = {name: host for (name, host), (_, pid) in processes.items() if pid}
     wait_for(lambda: fleet.running().items() >= active.items())

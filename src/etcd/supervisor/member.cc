@@ -19,6 +19,7 @@
 namespace gangway::etcd {
 namespace {
 
+constexpr std::string_view kRevoked = "revoked.pem";
 constexpr int kMaxDeaths = 3;
 constexpr Duration kDeathsForgotten = 1min;
 
@@ -145,7 +146,7 @@ Member::Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_p
 
 void Member::follow_revocations() const {
   if (settings_.tls.revoked.empty()) return;
-  show_as_one_list(settings_.tls.revoked, merged_list_);
+  show_as_one_list(settings_.tls.revoked, merged_list_, files_.path() / kRevoked);
 }
 
 // etcd admits every certificate that its authority signed, so it is given only the one that signs
@@ -186,8 +187,8 @@ void Member::start(const Members& cluster, const char* how) {
   }
   if (!settings_.tls.revoked.empty()) {
     follow_revocations();
-    for (const char* side : {"client", "peer"})
-      command.push_back(fmt::format("--{}-crl-file=/proc/self/fd/{}", side, kMergedListDescriptor));
+    command.push_back("--client-crl-file=" + (files_.path() / kRevoked).string());
+    command.push_back("--peer-crl-file=" + (files_.path() / kRevoked).string());
   }
   command.insert(command.end(), kTuning.begin(), kTuning.end());
   const File lifeline = start_sealer();

@@ -10,6 +10,8 @@
 namespace gangway::etcd {
 namespace {
 
+namespace fs = std::filesystem;
+
 using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
 std::string merged(net::RevocationLists lists, const Path& file) {
@@ -41,10 +43,28 @@ void overwrite(const File& file, const std::string& text) {
     throw system_error("shortening the merged revocation list");
 }
 
+void link(const Path& shown, const Path& target) {
+  std::error_code no_link;
+  if (fs::read_symlink(shown, no_link) == target) return;
+  const Path draft = shown.string() + ".link";
+  ::unlink(draft.c_str());
+  if (::symlink(target.c_str(), draft.c_str()) != 0 || ::rename(draft.c_str(), shown.c_str()) != 0)
+    throw system_error("replacing " + shown.string());
+}
+
 }  // namespace
 
-void show_as_one_list(const Path& lists, const File& memory) {
-  overwrite(memory, merged(net::read_revocation_lists(lists), lists));
+void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
+  const Path copy = fmt::format("/proc/self/fd/{}", kMergedListDescriptor);
+  net::RevocationLists found;
+  try {
+    found = net::read_revocation_lists(lists);
+  } catch (const Error&) {
+    if (memory.size() == 0) throw;
+    return link(shown, copy);  // Credentials logs the cause
+  }
+  overwrite(memory, merged(found, lists));
+  link(shown, found.size() > 1 ? copy : fs::absolute(lists));
 }
 
 }  // namespace gangway::etcd

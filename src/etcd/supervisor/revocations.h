@@ -6,12 +6,13 @@ namespace gangway::etcd {
 
 constexpr int kMergedListDescriptor = 5;  // in etcd
 
-// Fills `memory` with one revocation list that has the serial numbers of all lists in `lists`. etcd
-// reads only a file's first list, at each connection, and does not check its signature.
+// Makes `shown` a link to a file whose first revocation list has the serial numbers of all lists in
+// `lists`. etcd reads only the first, at each connection, and does not check its signature.
 //
-// etcd has `memory` open as kMergedListDescriptor. So a revocation never needs room on a disk, and
-// lists that cannot be read leave the last ones in force. It writes only if something has changed.
-// Blocks, briefly, and throws Error.
-void show_as_one_list(const Path& lists, const File& memory);
+// With one list, that file is `lists` itself. With several it is `memory`, which etcd must have
+// open as kMergedListDescriptor. So a revocation never needs room on a disk. If `lists` cannot be
+// read, `memory` keeps the last ones in force. It writes only if something has changed. Blocks,
+// briefly, and throws Error.
+void show_as_one_list(const Path& lists, const File& memory, const Path& shown);
 
 }  // namespace gangway::etcd

@@ -15,7 +15,7 @@ using etcd::kLatestKey;
 using etcd::parse_history;
 
 // A store that works is heard from every second: see WatchCache. An election of its leader is over
-// in less than this, and not even a script restores it so fast.
+// in less than this.
 constexpr Duration kSilence = 2s;
 constexpr Duration kLongSilence = 10s;  // an administrator needs longer for that
 

@@ -7,8 +7,6 @@ and paused. `vm settle` then says that it runs, and leaves it paused.
 With `control`, the boot ends first. It needs 872b4a4a's programs: see OldSite.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: C2
 # Slow: it needs an earlier release, and takes about a minute.
 
 import subprocess

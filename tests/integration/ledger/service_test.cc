@@ -180,6 +180,8 @@ TEST_F(ServiceTest, AnAcceptanceCoversEveryMarkOfTheLostEra) {
 TEST_F(ServiceTest, ARestoredStoreAnswersNoHostAboutItsGuestsWhateverItsMark) {
   run([&]() -> Task<> {
     co_await prepare();
+    for (int i = 0; i < 2; ++i)  // a store gives marks once it has a guest
+      co_await settle([&] { return control_[i]->ledger.cache.catch_up(); });
     co_await change(source_, open(1));
     co_await cluster_.put(std::string(etcd::kRestoredKey), "");
     for (int i = 0; i < 2; ++i)
@@ -187,7 +189,6 @@ TEST_F(ServiceTest, ARestoredStoreAnswersNoHostAboutItsGuestsWhateverItsMark) {
     ChangeGuest request = abort(1);
     request.set_guest("g");
     EXPECT_EQ(co_await refusal(source_->change(request)), Error::kUnknown);
-    co_await settle([&] { return source_->check_in(); });
     co_await catch_up();
     EXPECT_TRUE(ledger().guests.find("g")->has_move());
   });

@@ -123,8 +123,8 @@ class DomainHost {
   // For an arrival that has ended and never ran: removes its definition, if it has one, and the
   // files that were made for it. It keeps no copy, and syncs.
   virtual void discard_arrival(const proto::LibvirtDomain& domain, const Path& directory) = 0;
-  // Those that receive() has left: of one domain, or of all if the UUID is empty. It then does
-  // restore_displaced().
+  // Those that receive() has left: of one domain, or of all if the UUID is empty. For one, it then
+  // does restore_displaced().
   virtual void remove_placeholders(const std::string& /*uuid*/) {}
   // For a stopped domain that this host keeps: removes what its moves have left beside its disks.
   // It does not throw.

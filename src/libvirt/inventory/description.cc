@@ -4,6 +4,7 @@
 #include "base/names.h"
 #include "base/units.h"
 #include "libvirt/checks/named_disks.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/servers.h"
 
 namespace gangway::libvirt {
@@ -103,8 +104,7 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   }
   for (const auto& disk : domain.select_nodes(kWrittenDisks))
     libvirt.add_written_disks(disk.node().child("target").attribute("dev").value());
-  libvirt.set_has_own_state(!!domain.select_node(
-      "devices/tpm | os/nvram | os[@firmware='efi'][not(loader/@stateless='yes')]"));
+  libvirt.set_has_own_state(!state_files_of(domain).empty());
   const pugi::xml_node labels = own_metadata(domain);
   libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
   if (libvirt.manager().empty()) libvirt.set_manager(first_sign(domain, kManagers));

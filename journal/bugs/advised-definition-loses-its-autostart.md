@@ -1,0 +1,7 @@
+# A stranded domain that is recovered as advised loses its autostart
+Cause: down. State: open.
+
+**Found by.** An independent review of the recovery from a lost host.
+**How it showed.** A domain with UEFI variables was defined from `vm definition` and settled, as `vm list` said. It had no autostart afterwards, and nothing said so.
+**What caused it.** `settle_definition()` restores the saved autostart and checkpoints only if the award itself defines the domain.
+**The test.** `tests/defects/settle/advised_definition_loses_its_autostart.py`

@@ -82,7 +82,8 @@ def check_old_domains(fleet, protocol, active, bring_back):
     # What an administrator does in place of a restart.
     lab.gangway("host", "confirm-off", OFF)
     taken = fleet.connection(HOME).defineXML(lab.gangway("vm", "definition", "taken").stdout)
-    lab.gangway("vm", "settle", "taken", "--on", HOME)
+    assert LOST in lab.gangway("vm", "settle", "taken", "--on", HOME, status=1).stderr
+    lab.gangway("vm", "settle", "taken", "--on", HOME, "--ignore-silent-hosts")
     taken.create()
 
     bring_back()

@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/upgrade.h"
+#include "libvirt/migration/notes.h"
 #include "proto/upgrade.pb.h"
 
 namespace gangway::daemon {
@@ -38,16 +39,29 @@ proto::MoveFile file_for(const proto::OldDomainNote& note, const std::string& uu
                          const Path& run_dir, const std::string& host) {
   // The store has no verdict on a random id, so these wait for an administrator.
   const bool is_paused = fs::exists(run_dir / fmt::format("{:016x}/hold", note.instance()));
-  const bool is_in_doubt = note.first_instance() == 0 || note.given_up() || is_paused;
+  const bool is_in_doubt = note.first_instance() == 0 || note.given_up();
   proto::MoveFile file;
   file.set_move(is_in_doubt ? random_id() : ledger::upgrade_move_id(host, note.first_instance()));
   file.set_instance(file.move());
+  if (is_paused && !is_in_doubt) {
+    file.set_move(ledger::held_upgrade_move_id(host, note.instance()));
+    file.set_instance(note.instance());
+  }
   file.mutable_guest()->set_name(is_name(note.guest()) ? note.guest() : uuid);
   file.mutable_guest()->mutable_libvirt()->set_uuid(uuid);
   file.set_source(host);
   file.set_destination(host);
   file.set_boot_id(note.boot_id());
   return file;
+}
+
+// Only a domain with these notes is ever resumed, and they are now kept beside libvirt's state.
+void carry_hold_over(const Path& root, const Path& directory) {
+  if (!fs::exists(directory / "hold") || !fs::exists(directory / libvirt::kProcessNote)) return;
+  const Path notes = root / libvirt::notes_of(directory).relative_path();
+  fs::create_directories(notes);
+  for (const char* name : {libvirt::kProcessNote, "hold"})
+    replace_unsynced_file(notes / name, read_file(directory / name));
 }
 
 }  // namespace
@@ -72,8 +86,11 @@ Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::Move
   for (const Path& file : old) {
     const std::string uuid = file.stem();
     if (!ledger::is_uuid(uuid) || files.find(uuid) != nullptr) continue;
-    if (const auto note = read_note(root, uuid, self.boot_id))
-      co_await files.write(file_for(*note, uuid, run_dir, self.host));
+    const auto note = read_note(root, uuid, self.boot_id);
+    if (!note) continue;
+    const proto::MoveFile converted = file_for(*note, uuid, run_dir, self.host);
+    carry_hold_over(root, run_dir / fmt::format("{:016x}", converted.instance()));
+    co_await files.write(converted);
   }
   for (size_t i = 0; i < old.size(); ++i) {
     fs::remove(old[i]);

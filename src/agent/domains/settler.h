@@ -47,7 +47,6 @@ class Settler {
   Task<> undefine();
   Task<> undefine_locked(guest::DomainHost::DefinitionLock lock);
   Task<> define_again();
-  Task<> check_size_of_next_boot();
   Task<> sync_arrival();
   Task<> report(Report::What what);
   Task<> report_wait(proto::Verdict::Wait::Cause cause);

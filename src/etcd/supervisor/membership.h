@@ -32,10 +32,13 @@ class Membership {
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
   Task<> finish_rejoin();
+  // Writes kRestoredKey, unless another supervisor has done so for this backup.
+  Task<> note_restore(uint32_t backup);
   // Makes that member the leader in place of this host's.
   Task<> hand_lead_to(std::string name);
 
   Task<Client::MemberHealth> health();
+  Task<std::set<std::string>> voters_of_own_member();
   // Both are never stale.
   Task<proto::SeenHistory> history_of_majority();
   Task<proto::SeenHistory> history_of_own_member();

@@ -4,8 +4,8 @@ A slow libvirtd there widens the moment. The domain's new host loses power in a 
 domain must start there. In the control that libvirtd is not slow.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
+# Slow: it waits for a libvirtd that hangs.
+
 
 import threading
 import time

@@ -7,7 +7,7 @@ namespace gangway::libvirt {
 Path variables_file_of(pugi::xml_node domain) {
   const pugi::xml_node nvram = domain.child("os").child("nvram");
   const pugi::xml_attribute file = nvram.child("source").attribute("file");
-  const Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
+  Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
   if (path.is_absolute()) return path;
   // libvirt 9.0 chooses the file at each start, and never writes it into the definition.
   constexpr char kHasUsualFile[] =

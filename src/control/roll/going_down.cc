@@ -27,9 +27,16 @@ Names racks_going_down(const Records& records) {
   return racks;
 }
 
-std::string why_going_down(const Records& records, const std::string& rack) {
+std::string why_going_down(const Records& records, const std::string& rack,
+                           bool for_administrator) {
+  const auto runs = [&](const api::Roll::Rack& each) {
+    return each.name() == rack && ledger::may_be_running(each);
+  };
   for (const auto& [id, stored] : records.rolls.all()) {
     if (!racks_going_down(records, stored.record).contains(rack)) continue;
+    if (for_administrator && !is_open(stored.record) &&
+        std::ranges::none_of(stored.record.racks(), runs))
+      continue;
     return fmt::format(
         "roll {1} may be switching {0} off; wait for it, or make sure that its command has ended "
         "and that no host is yet to go down, and run `gangway rolls cancel {1} --ended`",

@@ -80,6 +80,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("POST /v1/vms/{name}/settle", {"host": "r02-h01"}, name="web-0001", status=404)
     call("GET /v1/drains/{id}/history", id="nope", status=404)
     call("POST /v1/cordons", {"places": ["r01"]}, status=400)
+    call("POST /v1/cordons", {"places": ["r01"], "cordoned": False}, status=409)
+    call("POST /v1/rolls/{id}/cancel", {"ended": True}, id=roll)
     call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
     store = {"store_id": call("GET /v1/status")["store_id"]}
     assert call("POST /v1/store/accept", store) == {"hosts": []}

@@ -1,4 +1,4 @@
-"""`vm settle --disk` believes a header that the guest wrote, although the definition calls that file raw.
+"""`vm settle --disk` believes a guest's header, although the definition calls that file raw.
 
 The disk is a qcow2 overlay on a raw base, and is committed before its host is lost. The guest keeps a
 qcow2 image directly on that disk, as a nested hypervisor does. The base is named, and is taken for a

@@ -1,5 +1,5 @@
-"""Both ends lose power in a move, and the source returns with an empty disk. The destination's disk is
-sound, and has the domain. Gangway undefines it there.
+"""Both ends lose power in a move, and the source returns with an empty disk. The destination's
+is sound, and has the domain. Gangway undefines it there.
 
 The source, to which the domain was returned, finds no move file and reports that it has settled,
 although it has no definition. In the control the source keeps its disk.
@@ -52,9 +52,7 @@ def case(lab):
     status, _ = attempt(lab, "vm", "settle", "db", "--on", destination)
     if not fleet.copies("db"):
         attempt(lab, "events")
-        raise Bug(
-            f"no host has db, `vm list` says {last_error(lab, uuid)}, and `vm settle` exits with {status}"
-        )
+        raise Bug(f"no host has db, and `vm settle` exits with {status}")
     return f"db is on {list(fleet.copies('db'))}"
 
 

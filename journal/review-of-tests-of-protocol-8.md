@@ -20,6 +20,9 @@ If nothing tracked a domain's writes, `check_all()` now drops every differing pa
 That makes the move right, but it is not a second check. `docs/tracking.md` and `proto/ledger.proto` still say that this case is `SKIPPED`. Either they or the code must change.
 No test is left for the branch of `check_all()` that still gives no result.
 
+**Since mended.** That case is `SKIPPED` again, with its old assertion. The checks of the definition and of `vm list` are back, and `unit/libvirt/records_test.cc` finds the small blocks.
+The trigger of the hung libvirtd is still the mount.
+
 ## What the new tests leave out
 
 - No test expects "changed while it was paused", or "differs from the source's" for a small block.

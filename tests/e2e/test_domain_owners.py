@@ -9,6 +9,7 @@ import json
 import subprocess
 from pathlib import Path
 
+import libvirt
 import pytest
 from domains import Fleet, disk
 from gangway_lab import processes
@@ -74,8 +75,8 @@ class Guest:
             breakpoints.release(self.name, moment, None)
 
 
-def fleet_with_owners(lab):
-    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True)
+def fleet_with_owners(lab, **settings):
+    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True, **settings)
     if 'user = "root"' in (lab.layout.host(SOURCE).libvirt / "etc/qemu.conf").read_text():
         pytest.skip("QEMU's user cannot reach the lab's folders")
     return fleet
@@ -111,7 +112,9 @@ def test_the_destinations_copy_dies_and_then_the_sources(lab):
     lab.gangway("uncordon", "r01")
     fleet.drain("r02")
     guest.assert_kept_its_disk()
-    assert "seclabel model" not in fleet.domain(fleet.running()["web"], "web").XMLDesc()
+    back = fleet.domain(fleet.running()["web"], "web")
+    assert "seclabel model" not in back.XMLDesc()
+    assert "seclabel model" not in back.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
 
 
 def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):

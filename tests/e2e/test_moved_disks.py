@@ -1,5 +1,6 @@
 """A moved domain's disks work as they did, where libvirt sets owners and QEMU is not root."""
 
+import os
 import subprocess
 from pathlib import Path
 from xml.etree import ElementTree
@@ -8,7 +9,7 @@ import libvirt
 import pytest
 from domains import disk, xml
 from gangway_lab import processes
-from gangway_lab.libvirt_host import virsh
+from gangway_lab.libvirt_host import QEMU_USER_ID, virsh
 from harness import needs_root, wait_for
 from test_domain_owners import SOURCE, Guest, fleet_with_owners, restart_libvirtd
 from virt import libvirtd_of, move_files
@@ -41,9 +42,10 @@ def move(lab, name):
 def test_a_move_leaves_no_label_and_no_lock(lab):
     fleet = fleet_with_owners(lab)
     here = fleet.connection(SOURCE)
-    paths = {name: image(lab, name) for name in ("plain", "moved-before", "labelled")}
+    paths = {name: image(lab, name) for name in ("plain", "moved-before", "labelled", "roots")}
     fleet.start(SOURCE, "plain", devices=qcow2(paths["plain"]))
-    for name, defined in ("moved-before", ""), ("labelled", LABEL):
+    os.chown(paths["moved-before"], QEMU_USER_ID, QEMU_USER_ID)  # no file of root's got the label
+    for name, defined in ("moved-before", ""), ("labelled", LABEL), ("roots", ""):
         paths[name].chmod(0o666)
         uuid = here.defineXML(xml(name, devices=qcow2(paths[name], defined))).UUIDString()
         here.createXML(xml(name, f"<uuid>{uuid}</uuid>", qcow2(paths[name], LABEL)))
@@ -51,6 +53,8 @@ def test_a_move_leaves_no_label_and_no_lock(lab):
     move(lab, "labelled")
     for flags in 0, libvirt.VIR_DOMAIN_XML_INACTIVE:
         assert LABEL in fleet.domain(THERE, "labelled").XMLDesc(flags)
+    move(lab, "roots")
+    assert LABEL in fleet.domain(THERE, "roots").XMLDesc()
 
     for name in "plain", "moved-before":
         move(lab, name)

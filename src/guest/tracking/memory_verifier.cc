@@ -157,8 +157,7 @@ Task<std::optional<Pages>> MemoryVerifier::check_all() {
   PageTracker& tracker = guest_.tracker();
   tracker.take_reported();
   co_await tracker.scan_in_pause();
-  // With a doubt, the pause has read every page, so these were written after it.
-  if (!tracker.uses_kernel()) co_return doubt_ ? std::optional(Pages()) : std::nullopt;
+  if (!tracker.uses_kernel()) co_return std::nullopt;
   std::erase_if(differing, [&](PageNumber page) { return tracker.reported()[page]; });
   co_return differing;
 }

@@ -8,12 +8,15 @@
 
 #include "libvirt/checks/foresight.h"
 #include "libvirt/checks/huge_pages.h"
+#include "libvirt/checks/labelled_files.h"
 #include "libvirt/checks/same_servers.h"
+#include "libvirt/checks/variables_links.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/owners.h"
+#include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -115,6 +118,9 @@ Set Needs::of(pugi::xml_node domain) {
   needs.merge(server_needs_of(domain));
   if (const std::string user = user_of_files(connection_, domain, domain); !user.empty())
     needs.insert("user " + user);
+  if (domain.attribute("id")) needs.merge(label_needs_of(connection_, domain));
+  if (const Path path = variables_file_of(domain); !path.empty() && domain.attribute("id"))
+    needs.insert("variables " + path.string());
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
@@ -145,9 +151,9 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
   const bool is_of_content = Set{"content", "original", "duplicate"}.contains(kind);
-  if (is_of_content || Set{"storage", "copy", "volume", "alone"}.contains(kind)) {
+  if (is_of_content || Set{"storage", "copy", "volume", "alone", "label"}.contains(kind)) {
     word(words);
-  } else if (!Set{"file", "read", "write", "medium", "listed"}.contains(kind)) {
+  } else if (!Set{"file", "read", "write", "medium", "listed", "variables"}.contains(kind)) {
     return "";
   }
   const Path path = rest(words);
@@ -186,6 +192,8 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "ceph") return ceph_.why_unmet(connection_, words, allowed_);
   if (kind == "server" || kind == "cluster") return why_server_differs(need, allowed_);
   if (kind == "model") return why_no_model(words);
+  if (kind == "label") return why_label_fails(connection_, need, allowed_);
+  if (kind == "variables") return why_no_variables(rest(words), allowed_);
   if (auto reason = foresee(connection_, need, neighbours_, allowed_)) return *reason;
   if (kind == "listed") return why_forbidden("write " + rest(words), Allowed(allowed_, Author()));
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);

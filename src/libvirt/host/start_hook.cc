@@ -30,6 +30,7 @@ constexpr char kScript[] = R"sh(#!/bin/sh
 # and from taking the disks away from a guest when the spare copy of its move ends.
 [ "$0" != {1} ] || ln -sT {2} {3} 2>/dev/null
 [ "$0" != {1} ] || {{ cat /proc/$PPID/stat >{6}$$ && mv {6}$$ "{6}$(cat /proc/$PPID/comm)"; }}
+{7}
 case $2 in prepare | stopped | release) ;; *) exit 0 ;; esac
 while IFS='<>' read -r indent tag uuid rest && [ "$indent$tag" != "  uuid" ]; do :; done
 {5}
@@ -52,7 +53,7 @@ void write_start_hook() {
   namespace fs = std::filesystem;
   const std::string script =
       fmt::format(kScript, kMoveFiles, kDaemonHook, kDefinitions, kDefinitionsInThisBoot,
-                  kPlaceholderTitle, script_for_spare_marks(), kReceipt);
+                  kPlaceholderTitle, script_for_spare_marks(), kReceipt, script_for_left_mounts());
   if (::access(kDaemonHook, X_OK) == 0 && read_file(kHook) == script) return;
   spdlog::info("writing libvirt's hook {}", kHook);
   // libvirtd may have reloaded while the hook was gone.

@@ -4,6 +4,7 @@
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/needs.h"
+#include "libvirt/checks/variables_links.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
@@ -130,6 +131,7 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     add_obstacle("its memory is in a managed save on its host; `virsh start` it, and it can move");
   if (!is_shut_off && motion != Motion::kRuns && !has_lasting_job(name))
     add_obstacle(why_variables_stay(offered.first_child()));
+  if (!is_shut_off) add_obstacle(why_own_variables_are_out_of_reach(offered.first_child()));
   try {
     add_needs(connection, {live.first_child(), offered.first_child(), next.first_child()},
               found.saved.persistent(), own_host, described);

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "libvirt/checks/foreign_xml.h"
+#include "libvirt/checks/labelled_files.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/refusals.h"
@@ -19,6 +20,7 @@
 #include "libvirt/migration/spare_mark.h"
 #include "libvirt/migration/variables.h"
 #include "libvirt/storage/detached.h"
+#include "libvirt/storage/owner_watch.h"
 #include "libvirt/storage/owners.h"
 #include "libvirt/storage/tpm.h"
 #include "libvirt/storage/tpm_version.h"
@@ -65,6 +67,20 @@ std::vector<Path> find_shared_files(const guest::Settings& settings,
       .call("looking at its disks' owners", domain.uuid(), work);
 }
 
+// For the time of Prepare. It throws if libvirt is sure to fail as it sets the owners.
+std::shared_ptr<OwnerWatch> guard_owners(const std::string& uri, const std::string& uuid,
+                                         const std::string& checked, const Allowed& allowed) {
+  const auto work = [checked, allowed](virConnectPtr to) {
+    const pugi::xml_document xml = parse_xml(checked);
+    for (const std::string& need : label_needs_of(to, xml.child("domain"))) {
+      if (const std::string reason = why_label_fails(to, need, allowed); !reason.empty())
+        throw Error(Error::kNoRoom, "the destination {}", reason);
+    }
+    return std::make_shared<OwnerWatch>(paths_at_risk_in_start(to, xml.child("domain")));
+  };
+  return Connection::shared(uri).call("looking at its files' owners", uuid, work);
+}
+
 std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
                                         const proto::LibvirtDomain& domain, const Path& notes,
                                         const proto::DomainOffer& offer) {
@@ -98,6 +114,7 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
     replace_unsynced_file(notes / kNewNvram, nvram.native());
   }
   const std::vector<Path> shared_files = find_shared_files(settings, domain, checked, offer);
+  const auto watch = guard_owners(settings.libvirt_uri, domain.uuid(), checked, allowed);
   variables::expect(notes, checked, allowed);
   if (offer.autostart()) {
     Connection::shared(settings.libvirt_uri)

@@ -11,8 +11,9 @@ namespace gangway::libvirt {
 // For the XML that Nova has made for a destination. Nova itself writes no such label.
 std::string novas_without_old_labels(const std::string& xml);
 
-// For an XML of that running domain. A disk keeps its labels unless the domain's definition has it
-// without any, since they may be the administrator's. It blocks, and throws Error.
+// For an XML of that running domain. A label may be the administrator's. So it stays unless the
+// domain's definition has the same file without one, and that belongs to QEMU's user anyway. It
+// blocks, and throws Error.
 std::string without_old_labels(const std::string& uri, const std::string& uuid,
                                const std::string& xml);
 

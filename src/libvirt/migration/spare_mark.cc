@@ -9,20 +9,27 @@ namespace gangway::libvirt {
 namespace {
 
 // A mark is the folder UUID, with a symbolic link to each file. The hook lists its own mounts
-// likewise in UUID.mounted, so the domain's next start removes any that a dying libvirtd has left.
+// likewise in UUID.mounted, so the next libvirtd removes any that a dying one has left.
 constexpr char kMarks[] = "/run/libvirt/gangway-spare";
 
-constexpr char kScript[] = R"sh(mark="{}/${{uuid:-unknown}}"
+constexpr char kScript[] = R"sh(mark="{0}/${{uuid:-unknown}}"
 if [ "$2" = stopped ]; then
   for file in "$mark"/*; do
     [ -f "$file" ] && [ -w "$file" ] && mkdir -p "$mark.mounted" &&
-      mount -n --bind -o ro "$file" "$file" && cp -P "$file" "$mark.mounted"
+      cp -P "$file" "$mark.mounted" && mount -n --bind -o ro "$file" "$file"
   done
-elif [ -d "$mark.mounted" ]; then
-  umount -n --lazy "$mark.mounted"/*
-  rm -r "$mark.mounted"
+else
+  unmount "$mark.mounted"
 fi
 [ "$2" != release ] || [ ! -d "$mark" ] || rm -r "$mark")sh";
+
+// A file that can be written has none of these mounts any more, but may have an administrator's.
+constexpr char kScriptForLeftovers[] = R"sh(unmount() {{
+  [ -d "$1" ] || return 0
+  for file in "$1"/*; do [ -w "$file" ] || umount -n --lazy "$file"; done
+  rm -r "$1"
+}}
+[ "$1 $2 $3" != "- start -" ] || for list in {0}/*.mounted; do unmount "$list"; done)sh";
 
 }  // namespace
 
@@ -44,5 +51,7 @@ void remove_spare_mark(const std::string& uuid) {
 }
 
 std::string script_for_spare_marks() { return fmt::format(kScript, kMarks); }
+
+std::string script_for_left_mounts() { return fmt::format(kScriptForLeftovers, kMarks); }
 
 }  // namespace gangway::libvirt

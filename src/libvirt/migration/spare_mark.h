@@ -17,7 +17,9 @@ namespace gangway::libvirt {
 void mark_as_spare(const std::string& uuid, const std::vector<Path>& files);  // throws Error
 void remove_spare_mark(const std::string& uuid);
 
-// The lines of the hook that heed the mark. They need libvirt's arguments, and $uuid.
+// The lines of the hook that heed the mark, in this order. They need libvirt's arguments. The first
+// are also for the start of libvirtd, and the second need $uuid.
+std::string script_for_left_mounts();
 std::string script_for_spare_marks();
 
 }  // namespace gangway::libvirt

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/guarded_file.h"
 #include "libvirt/checks/own_files.h"
+#include "libvirt/checks/variables_links.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/qcow2.h"
@@ -52,6 +53,8 @@ std::string read(std::string_view xml) {
 void expect(const Path& directory, std::string_view xml, const Allowed& allowed) {
   const Path path = path_in(xml);
   if (path.empty()) return;
+  if (const std::string reason = why_variables_are_out_of_reach(path); !reason.empty())
+    throw Error(Error::kNoRoom, "{}", reason);  // so that another host is tried
   const Path real = resolve_guarded(path);
   // A link may be newer than the check of the XML. No other host can make one in libvirt's own.
   if (real != path && path.parent_path() != kVariablesDirectory) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -22,7 +23,6 @@ namespace {
 // If it cannot get one within 10 s, it changes none.
 constexpr off_t kLockedByte = 1;
 constexpr Duration kStorageTimeout = 2s;
-constexpr Duration kLongestOutage = 20s;  // a libvirtd that is only restarted is back by then
 constexpr Duration kPollInterval = 10ms;  // one that starts takes longer to reach its domains
 
 struct OwnedFile {
@@ -35,14 +35,24 @@ Path path_of(virConnectPtr connection, pugi::xml_node element) {
   return element.attribute("file").as_string(element.child_value());
 }
 
+// XPaths from <domain>. libvirt gives the first back when a QEMU ends. When it cannot set the owner
+// of one file, it also gives the second to root. That leaves out those whose label may ask for
+// root.
+constexpr char kWritten[] =
+    "(devices/disk[not(readonly or shareable)]/source|os/nvram/source|os/nvram[text()]|"
+    "devices/disk[not(readonly or shareable)]/source/dataStore/source)"
+    "[not(seclabel[@model='dac'][@relabel='no'])]";
+constexpr char kAllImages[] =
+    "self::*[not(seclabel[@model='dac'][@type='static'])]/"
+    "devices/disk[not(.//seclabel[@model='dac'])]//source";
+
 // A block device is left out, since each host has its own node for it. So is a file of root's:
 // either QEMU runs as root, or libvirt does not set owners.
-std::vector<OwnedFile> files_at_risk(virConnectPtr connection, pugi::xml_node domain) {
+std::vector<OwnedFile> files_at_risk(virConnectPtr connection, pugi::xml_node domain,
+                                     const char* which = kWritten) {
   std::vector<OwnedFile> files;
   if (domain.select_node("seclabel[@model='dac'][@relabel='no' or @type='none']")) return files;
-  for (const pugi::xpath_node& found : domain.select_nodes(
-           "(devices/disk[not(readonly or shareable)]/source|os/nvram/source|os/nvram[text()])"
-           "[not(seclabel[@model='dac'][@relabel='no'])]")) {
+  for (const pugi::xpath_node& found : domain.select_nodes(which)) {
     OwnedFile file{.path = path_of(connection, found.node())};
     if (!file.path.is_absolute() || ::stat(file.path.c_str(), &file.status) != 0) continue;
     if (!S_ISREG(file.status.st_mode) || file.status.st_uid == 0) continue;
@@ -51,11 +61,6 @@ std::vector<OwnedFile> files_at_risk(virConnectPtr connection, pugi::xml_node do
     files.push_back(std::move(file));
   }
   return files;
-}
-
-std::string user_of_qemu(virConnectPtr connection) {
-  const pugi::xml_document host = parse_xml(take(virConnectGetCapabilities(connection)));
-  return host.select_node("//host/secmodel[model='dac']/baselabel").node().child_value();
 }
 
 // libvirt writes such a label as +USER:+GROUP.
@@ -70,6 +75,18 @@ void write_list(virConnectPtr connection, pugi::xml_node domain, const Path& lis
          << ' ' << std::quoted(path.native()) << '\n';
   }
   replace_unsynced_file(list, text.str());
+}
+
+// It cannot while it is down, or while it has the file mounted onto itself, read-only.
+bool can_libvirtd_change(const std::string& path) {
+  const std::optional<pid_t> libvirtd = find_libvirtd();
+  if (!libvirtd) return !is_libvirtd_down();
+  const std::string seen = fmt::format("/proc/{}/root{}", *libvirtd, path);
+  struct statx file{};
+  struct statvfs mount{};
+  return ::statx(AT_FDCWD, seen.c_str(), AT_STATX_DONT_SYNC, 0, &file) != 0 ||
+         (file.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 ||
+         ::statvfs(seen.c_str(), &mount) != 0 || (mount.f_flag & ST_RDONLY) == 0;
 }
 
 // Returns the open files, whose locks last until they are closed.
@@ -99,7 +116,7 @@ std::vector<File> lock_and_put_back(const std::string& list) {
                     mended ? "gave it back, but writes of the guest may have failed meanwhile"
                            : system_error("giving it back").what());
     }
-    files.push_back(std::move(file));
+    if (can_libvirtd_change(path)) files.push_back(std::move(file));
   }
   return files;
 }
@@ -110,6 +127,27 @@ std::vector<Path> paths_at_risk(virConnectPtr connection, pugi::xml_node domain)
   std::vector<Path> paths;
   for (const OwnedFile& file : files_at_risk(connection, domain)) paths.push_back(file.path);
   return paths;
+}
+
+std::vector<Path> paths_at_risk_in_start(virConnectPtr connection, pugi::xml_node domain) {
+  std::vector<Path> paths = paths_at_risk(connection, domain);
+  for (const OwnedFile& file : files_at_risk(connection, domain, kAllImages)) {
+    if (std::ranges::count(paths, file.path) == 0) paths.push_back(file.path);
+  }
+  return paths;
+}
+
+bool belongs_to_another_user(virConnectPtr connection, pugi::xml_node live, pugi::xml_node source) {
+  const std::string user =
+      user_in(live.select_node("seclabel[@model='dac']/label").node().child_value());
+  struct stat status{};
+  return !user.empty() && ::stat(path_of(connection, source).c_str(), &status) == 0 &&
+         std::to_string(status.st_uid) != user;
+}
+
+std::string user_of_qemu(virConnectPtr connection) {
+  const pugi::xml_document host = parse_xml(take(virConnectGetCapabilities(connection)));
+  return host.select_node("//host/secmodel[model='dac']/baselabel").node().child_value();
 }
 
 std::string user_of_files(virConnectPtr connection, pugi::xml_node live, pugi::xml_node domain) {
@@ -188,21 +226,19 @@ void OwnerLock::lock(Duration how_long) {
   }
   locker_ = std::make_shared<Locker>();
   std::thread([locker = locker_, old, list = read_file(list_), how_long] {
+    const auto which_libvirtd = [] { return std::pair(find_libvirtd(), is_libvirtd_down()); };
+    auto libvirtd = which_libvirtd();
     std::vector<File> files = lock_and_put_back(list);
     if (old) old->release();
     std::unique_lock lock(locker->mutex);
     locker->has_locked = true;
     locker->changed.notify_all();
     const Time began = now();
-    for (Time last_up = began; now() - began < how_long;) {
+    while (now() - began < how_long) {
       if (locker->changed.wait_for(lock, kPollInterval, [&] { return !locker->is_wanted; })) break;
       lock.unlock();
-      const bool has_let_go = now() - last_up > kLongestOutage;
-      if (has_let_go) files.clear();
-      if (!is_libvirtd_down()) {
-        if (has_let_go) files = lock_and_put_back(list);
-        last_up = now();
-      }
+      if (const auto found = which_libvirtd(); std::exchange(libvirtd, found) != found)
+        files = lock_and_put_back(list);
       lock.lock();
     }
   }).detach();

@@ -21,6 +21,12 @@ namespace gangway::libvirt {
 
 // The files that libvirt would give to root if a QEMU with this XML ended.
 std::vector<Path> paths_at_risk(virConnectPtr connection, pugi::xml_node domain);
+// Those, and the others that it would give to root if it could not set all owners for a start.
+std::vector<Path> paths_at_risk_in_start(virConnectPtr connection, pugi::xml_node domain);
+
+std::string user_of_qemu(virConnectPtr connection);  // on this host, as +USER:+GROUP
+// Whether the file of that <source> is known not to be that of the running domain's user.
+bool belongs_to_another_user(virConnectPtr connection, pugi::xml_node live, pugi::xml_node source);
 
 // The id of the user whom a running domain's files must stay with. Empty if libvirt has given none
 // of them to its host's user for QEMU. `live` has its labels, and `domain` names its files.
@@ -49,8 +55,8 @@ class OwnerLock {
 
   // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
   // It puts back any that has changed. It waits only briefly for storage that does not answer.
-  // The lock also keeps the guest from being started at its new host. So it lapses for as long as
-  // this host's libvirtd stays down, since that changes no owner meanwhile.
+  // The lock also keeps the guest from being started at its new host, and from moving on. So it
+  // lapses while this host's libvirtd can change nothing: it is down, or a mount guards the file.
   void lock(Duration how_long);
   void unlock();
 

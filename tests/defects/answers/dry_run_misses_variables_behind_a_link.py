@@ -5,9 +5,6 @@ such a link. So the dry run passes, and the drain tries again and again until it
 
 With `control`, the link is root's. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
-
 import os
 
 from rounds_lab import CONTROL as IS_CONTROL

@@ -36,6 +36,7 @@ def case(fleet, name="db", source=A, destination=B):
     )
     status, said = drain.result()
     say("the drain's status:", status, "\n" + said)
+    need(lambda: fleet.listed(name)[0] == destination, 60, "the guest to be listed as moved")
     need(lambda: "paused" not in fleet.state(source, name), 120, "the old copy to end")
     time.sleep(5)
     writes = fleet.writes(name)

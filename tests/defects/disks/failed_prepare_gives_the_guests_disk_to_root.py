@@ -8,9 +8,6 @@ With `control`, the destination has that socket too. Other arguments: `libvirt11
 on a kernel that a neighbour with another user has booted from; `label`, to give the disk the
 relabel='no' that 0.2.0 added; `virsh`, for libvirt's own migration."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: C8
-
 import contextlib
 import shutil
 import socket
@@ -66,6 +63,7 @@ def case(lab, fleet):
         fleet.start(A, "web", devices=devices + CONSOLE)
     assert file.stat().st_uid == QEMU_USER_ID, "libvirt sets no owners"
     wait_for(lambda: fleet.running().get("web") == A)
+    file.chmod(0o4600)  # any change of owner clears that first bit, even one that is undone
 
     if "virsh" in sys.argv:
         with contextlib.suppress(libvirt.libvirtError):
@@ -81,7 +79,8 @@ def case(lab, fleet):
         wait_for(lambda: not move_files(lab))
     soon(lambda: file.stat().st_uid == QEMU_USER_ID, 5)
     (host,), owner = hosts_running(fleet, "web"), file.stat().st_uid
-    return owner != QEMU_USER_ID, f"web runs on {host}, and its disk belongs to user {owner}"
+    has_changed = owner != QEMU_USER_ID or not file.stat().st_mode & 0o4000
+    return has_changed, f"web runs on {host}. Its disk is user {owner}'s; changed: {has_changed}"
 
 
 run(case, allow=["/var/lib/consoles", "source/seclabel"])

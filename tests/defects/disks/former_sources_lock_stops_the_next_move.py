@@ -5,8 +5,6 @@ cannot be drained from its healthy host to a third: "unable to lock ... for meta
 
 With `control`, that libvirtd returns first."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
 # Slow: the drain gives up only after 2 minutes.
 
 import sys

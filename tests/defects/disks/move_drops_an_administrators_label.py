@@ -5,9 +5,6 @@ never labelled a read-only disk. The destination gives the file to QEMU's user, 
 
 With `control`, libvirt's own migration moves the domain. Another argument: `libvirt11`."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H3
-
 import os
 import time
 

@@ -1,12 +1,9 @@
 """A domain's qcow2 image on NFS keeps its data in a separate file, whose owner libvirt 11 sets too.
 The source's paused QEMU dies just after the handover. As libvirt clears it away, it gives the data
-file to root: files_at_risk() lists only a disk's own <source>, so no mount guards its <dataStore>.
+file to root, unless a mount guards a <dataStore> as it does the disk's own <source>.
 NFS checks the owner at each write, so the guest at its destination can no longer write.
 
 With `control`, the image holds its own data."""
-
-# Open: expected to fail until this defect is fixed.
-# Breaks: C8
 
 from rounds_lab import CONTROL as IS_CONTROL
 from rounds_lab import use_libvirt_11

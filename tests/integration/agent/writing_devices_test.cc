@@ -45,7 +45,7 @@ TEST_P(WritingDevices, AreSavedOnlyOnceAllMemoryHasBeenSent) {
   const MoveRecord move = this->move();
   EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
   EXPECT_EQ(move.stats().pause().pages_wrongly_unread(), 0);
-  EXPECT_EQ(move.source_check(), MoveRecord::CHECKED);
+  EXPECT_EQ(move.source_check(), guest_.tracked ? MoveRecord::CHECKED : MoveRecord::SKIPPED);
 }
 
 TEST_P(WritingDevices, BreakThePromiseOnlyByAWriteThatTrackingMisses) {

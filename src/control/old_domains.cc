@@ -64,6 +64,11 @@ void stage_verdict(const Records& records, etcd::Transaction& to, const std::str
       host == guest.owner() && guest.definition().libvirt().manager().empty() &&
       !old.definition().libvirt().starts_unasked() && !old.restart().is_unguarded());
   records.ledger.moves.overwrite(to, ledger::move_name(move.id()), move);
+  const bool is_booting =
+      guest.state() == GuestRecord::BOOTING || guest.starting() == GuestRecord::BOOTING;
+  if (!is_booting || host != guest.owner()) return;
+  move.set_id(ledger::held_upgrade_move_id(host, guest.instance()));
+  records.ledger.moves.overwrite(to, ledger::move_name(move.id()), move);
 }
 
 // Stages each name, in transactions that are full or have an event.
@@ -183,18 +188,6 @@ Task<> convert_old_domains(ClusterView& cluster, OtherControls others) {
       co_await sleep(kRetryInterval);
     }
   }
-}
-
-Task<> drop_old_verdicts(ClusterView& cluster) {
-  const ledger::Ledger& ledger = cluster.ledger;
-  const auto drop = [&](etcd::Transaction& to, const std::string& name) -> std::optional<Event> {
-    const auto& [move, revision] = value_at(ledger.moves.all(), name);
-    if (move.outcome() == proto::MoveRecord::NEVER_OPENED && move.has_domain() &&
-        ledger::is_of_upgrade(move))
-      ledger.moves.erase(to, name, revision);
-    return {};
-  };
-  co_await write_each(cluster, names_in(ledger.moves), drop);
 }
 
 }  // namespace gangway::control

@@ -6,6 +6,7 @@ import libvirt
 import pytest
 from domains import Fleet, xml
 from harness import needs_root, wait_for
+from last_rounds import as_the_pause_begins
 from test_commands import ask
 from test_domain_arrivals import SOURCE, boots, drain_held, handed_over, start
 from test_held_copies import empty_run_dir, resumes_on
@@ -39,7 +40,7 @@ def arrive_without_a_daemon(fleet, name):
 
 def abort_without_a_daemon(fleet, name):
     """Kills the source's daemon before QEMU has saved its state. libvirt lets the guest run on."""
-    with drain_held(fleet.lab, name, "stopping", "--verify", "full"):  # so there is no quiet stop
+    with as_the_pause_begins(fleet.lab, name, lambda: fleet.lab.start_drain("r01")):
         fleet.lab.command("strike", "kill", SOURCE)
     wait_for(lambda: not fleet.lab.vms()[name]["destination"])
     fleet.lab.gangway("drains", "cancel")
@@ -138,6 +139,40 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {keeper: Copy("running", True, True)}
     assert boots(lab, "web") == 1 and resumes_on(lab, "web", SOURCE) == before
+
+
+def test_a_host_that_was_confirmed_off_starts_its_domain_only_once_all_others_have_answered(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    with drain_held(lab, "web", "paused") as (drain, _, end):
+        fleet.cut_power(SOURCE, confirm=False)
+    lab.gangway("host", "confirm-off", SOURCE)
+    drain.wait(120)
+    (third,) = set(DESTINATIONS) - {end}
+    lab.command("strike", "kill", third)
+    lab.command("undo", "power-loss")
+    fleet.wait_for_libvirtd(SOURCE)
+    wait_for(lambda: f"may have it ({third})" in lab.vms().get("web", {}).get("last_error", ""))
+    assert third in lab.gangway("vm", "settle", "web", "--on", SOURCE, status=1).stderr
+    assert fleet.copy(SOURCE, "web") == Copy("shut off", True, True)
+    lab.gangway("vm", "settle", "web", "--on", SOURCE, "--ignore-silent-hosts")
+    assert fleet.copy(SOURCE, "web") == Copy("running", True, True)
+
+
+def test_a_loser_keeps_a_definition_that_others_have_put_in_the_place_of_the_moves(lab):
+    fleet = Fleet(lab)
+    domain = start(lab, fleet, "web")
+    with drain_held(lab, "web", "paused") as (drain, _, end):
+        lab.command("strike", "kill", end)
+        lab.gangway("drains", "cancel")
+    wait_for(lambda: move_files(lab) == {end})
+    domain.destroy()
+    fleet.connection(end).defineXML(domain.XMLDesc())
+    domain.undefine()
+    lab.command("undo", "kill")
+    wait_for(lambda: "vm settle" in lab.vms().get("web", {}).get("last_error", ""))
+    lab.gangway("vm", "settle", "web", "--on", end)
+    assert fleet.wait_until_at_rest("web", Copy("shut off", True, False)) == end
 
 
 def test_a_destination_that_is_killed_in_prepare_keeps_nothing(lab):

@@ -96,18 +96,6 @@ Task<> Settler::gather_facts() {
   }
 }
 
-// Another host has chosen that size, and libvirt would start it without looking at the room.
-Task<> Settler::check_size_of_next_boot() {
-  if (facts_.is_source || facts_.autostart != Autostart::kParked) co_return;
-  const uint64_t bytes = co_await parts_.libvirt.run(
-      [&](DomainHost& host) { return host.memory_of_next_boot(domain_.uuid()); });
-  if (bytes <= file_.guest().memory_bytes() + parts_.guests.room()) co_return;
-  co_await parts_.libvirt.run([&](DomainHost& host) { host.set_autostart(domain_.uuid(), false); });
-  parts_.notices.add(name_, "kept",
-                     "it has no autostart here now, since its next boot would take more memory "
-                     "than this host has left");
-}
-
 // `virsh undefine` waits for an incoming migration, and takes effect as the guest resumes.
 Task<> Settler::define_again() {
   co_await parts_.libvirt.run([&](DomainHost& host) { host.define_again(domain_, file_.saved()); });
@@ -136,7 +124,6 @@ Task<> Settler::take(MoveStep step) {
     case kEndProcess:
       co_return co_await end_process();
     case kUnparkAutostart:
-      if (facts_.verdict == Verdict::kWonShutOff) co_await check_size_of_next_boot();
       co_return co_await libvirt.run([&](DomainHost& host) { host.unpark_autostart(domain_); });
     case kCarryOutAward:
       if (!facts_.is_source) co_await sync_arrival();
@@ -165,7 +152,6 @@ Task<> Settler::take(MoveStep step) {
     case kReportDied:
       if (facts_.process == Process::kFree) instance_->note_running();
       if (!record_->uncommitted().awaits_arrival()) co_return;  // it has been reported
-      co_await check_size_of_next_boot();
       co_await sync_arrival();
       co_return co_await report(step == kReportDied ? Report::DIED_ON_ARRIVAL : Report::RESUMED);
     case kReportNeverRan:

@@ -1,4 +1,6 @@
 #include "etcd/supervisor/membership.h"
+#include "base/bytes.h"
+#include "etcd/eras.h"
 
 #include <spdlog/spdlog.h>
 
@@ -250,6 +252,23 @@ Task<> Membership::finish_rejoin() {
                           .writes = {{kTurnKey, std::nullopt}}});
 }
 
+Task<> Membership::note_restore(uint32_t backup) {
+  const std::string key(kRestoredKey), history(kHistoryKey);
+  proto::StoreMark note;
+  note.set_store(backup);
+  const std::string value = note.SerializeAsString();
+  std::map<std::string, Entry> found{{history, {history}}};
+  while (found[key].revision == 0 || found[key].value != value) {
+    // In the backup's era, this write could reach a host's mark.
+    Transaction transaction = era_after(found[history], random_id());
+    transaction.expect[key] = found[key].revision;
+    transaction.writes[key] = value;
+    Outcome outcome = co_await own_.transact(std::move(transaction));
+    if (outcome.succeeded) co_return;
+    found = std::move(outcome.found);
+  }
+}
+
 Task<> Membership::hand_lead_to(std::string name) {
   const Json entry = co_await entry_of(std::move(name));
   if (entry.is_null()) co_return;
@@ -258,6 +277,16 @@ Task<> Membership::hand_lead_to(std::string name) {
 }
 
 Task<Client::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }
+
+Task<std::set<std::string>> Membership::voters_of_own_member() {
+  const Json list = co_await own_.call("/v3/cluster/member/list", "{}", 1s);
+  std::set<std::string> voters;
+  for (const Json& entry : list.at("members")) {
+    if (!entry.value("isLearner", false))
+      voters.insert(entry.value("name", fmt::format("{:x}", number_in(entry, "ID"))));
+  }
+  co_return voters;
+}
 
 Task<proto::SeenHistory> Membership::history_of_majority() { return read_history(all_); }
 

@@ -1,5 +1,6 @@
 #include "etcd/supervisor/store_directory.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -134,6 +135,29 @@ void StoreDirectory::note_learner(uint64_t id) {
 
 void StoreDirectory::forget_learner() {
   if (fs::remove(etcd() / "learner")) sync_directory(etcd());
+}
+
+std::set<std::string> StoreDirectory::voters() const {
+  const std::string text = fs::exists(etcd() / "voters") ? read_file(etcd() / "voters") : "";
+  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+}
+
+void StoreDirectory::note_voters(const std::set<std::string>& names) {
+  if (names != voters())
+    replace_file(etcd() / "voters", fmt::format("{}\n", fmt::join(names, "\n")));
+}
+
+std::optional<uint32_t> StoreDirectory::restored_backup() const {
+  if (!fs::exists(etcd() / "restored")) return std::nullopt;
+  return std::strtoul(read_file(etcd() / "restored").c_str(), nullptr, 10);
+}
+
+void StoreDirectory::note_restored_backup(uint32_t latest_record) {
+  replace_file(etcd() / "restored", std::to_string(latest_record));
+}
+
+void StoreDirectory::forget_restored_backup() {
+  if (fs::remove(etcd() / "restored")) sync_directory(etcd());
 }
 
 // The file holds the record twice, so that damage shows.

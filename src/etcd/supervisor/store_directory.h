@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "etcd/supervisor/wal.h"
 #include "proto/store.pb.h"
 
@@ -10,7 +12,9 @@ namespace gangway::etcd {
 //   etcd/           etcd's own, but for these:
 //     history       see seen_history()
 //     learner       see has_no_vote()
+//     restored      see restored_backup()
 //     seal          see break_seal()
+//     voters        see voters()
 //     witness       see is_current()
 //   previous/       an earlier etcd/, until its replacement has caught up
 //   current         see is_current()
@@ -40,6 +44,16 @@ class StoreDirectory {
   bool has_no_vote() const;
   void note_learner(uint64_t id);
   void forget_learner();
+
+  // The store's voters, as this member last knew them. Empty if they were never noted.
+  std::set<std::string> voters() const;
+  void note_voters(const std::set<std::string>& names);
+
+  // LogEnd::latest_record of the backup from which the log was made, until the store itself says
+  // so.
+  std::optional<uint32_t> restored_backup() const;
+  void note_restored_backup(uint32_t latest_record);
+  void forget_restored_backup();
 
   // Which store the log belongs to, and how far that store had come. It is set aside with the log.
   // Empty if it was never saved, or is damaged. Any thread may save it.

@@ -51,6 +51,9 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   });
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
     if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
+    libvirt_hosts_ += int{after && after->has_libvirt()} - int{before && before->has_libvirt()};
+    if (after && after->has_libvirt() && cache.revision() == 0)
+      found_guests_at_ = lineage.opened_revision();
     const auto rack_of = [](const proto::HostRecord* host) {
       return host != nullptr ? std::vector{host->rack()} : std::vector<std::string>();
     };
@@ -115,8 +118,7 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   if (whole.guest) guests.put(to, guest, revision, *whole.guest);
   if (whole.remove) guests.erase(to, guest, revision);
   if (whole.saved_domain)
-    to.writes[saved_domain_key(unique_name(whole.guest->definition().libvirt()))] =
-        whole.saved_domain;
+    to.writes[saved_domain_key(whole.guest->definition().libvirt())] = whole.saved_domain;
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (whole.move) moves.overwrite(to, move_name(whole.move->id()), *whole.move);
 }

@@ -80,11 +80,16 @@ def test_a_former_source_does_not_keep_the_guest_from_starting_while_its_libvirt
             processes.freeze([libvirtd_of(lab, SOURCE)])
         else:
             lab.command("strike", "kill-libvirtd", SOURCE)
-    wait_for(lambda: "will try again: " in fleet.log(SOURCE), 300)  # to end its copy
-    locks = Path("/proc/locks").read_text()
-    if fault == "hangs":
-        restart_libvirtd(lab, fleet, SOURCE)  # or else the lab would not end
-    assert f":{guest.disk.stat().st_ino} 1 1\n" not in locks
+    lab.command("strike", "kill", SOURCE)  # the next daemon guards the copy that it finds
+    before = len(fleet.log(SOURCE))
+    lab.command("undo", "kill")
+    wait_for(lambda: "will try again: " in fleet.log(SOURCE)[before:])
+    lock = f":{guest.disk.stat().st_ino} 1 1\n"  # each try takes it for a moment
+    try:
+        wait_for(lambda: lock not in Path("/proc/locks").read_text(), 10)
+    finally:
+        if fault == "hangs":
+            restart_libvirtd(lab, fleet, SOURCE)  # or else the lab would not end
     assert fleet.copy(there, "db").state == "running"
     guest.assert_kept_its_disk()
 

@@ -5,7 +5,7 @@ cannot be drained from its healthy host to a third: "unable to lock ... for meta
 
 With `control`, that libvirtd returns first."""
 
-# Slow: the drain gives up only after 2 minutes.
+# Slow: its fault is timed by a sleep.
 
 import sys
 import time

@@ -112,6 +112,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [early-definition](early-definition.md) | Defining a domain while it arrives |
 | [watch](watch.md) | How QEMU waits in the last rounds, who has stopped a guest, and how a job ends |
 | [stalled-storage](stalled-storage.md) | No stop while a disk's storage has stalled |
+| [owners-in-prepare](owners-in-prepare.md) | Guarding the disks while a destination sets owners |
 | [libvirts-own-faults](libvirts-own-faults.md) | Five faults that `virsh migrate` has too |
 | [parked-autostart.md](parked-autostart.md) | Autostart in a move |
 | [device-state.md](device-state.md) | Device states that are large or unusual |

@@ -8,6 +8,7 @@
 #include "sim/domains.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/libvirt.h"
+#include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
 
 namespace gangway::sim {
@@ -17,12 +18,13 @@ constexpr uint64_t kCap = 20'000'000;
 constexpr char kUuid[] = "00000000-0000-0000-0000-000000000001";
 constexpr char kFormerHost[] = "r3a";  // it may have an old definition, and is never named
 constexpr std::array kKeepers{"r1a", "r2a", "r2b", "r3b"};
+constexpr std::array kControlHosts{"c1", "c2", "c3"};
 constexpr int kEvents = 8;
 
 Domain& the_domain() { return domains()[kUuid]; }
 
 void build_cluster() {
-  for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
+  for (const char* name : kControlHosts) add_machine(name, "");
   for (const std::string rack : {"r1", "r2", "r3"}) {
     for (const char host : {'a', 'b'}) {
       add_machine(rack + host, rack);
@@ -121,14 +123,17 @@ void follow_advice() {
       const size_t at = vm.last_error().find(kCommand);
       if (at == std::string::npos) continue;
       note("advice was followed");
-      const std::string host = vm.last_error().substr(at + kCommand.size(), 3);
+      const std::string rest = vm.last_error().substr(at + kCommand.size());
+      const std::string host =
+          rest.starts_with("HOST") ? the_domain().qemu->machine->name : rest.substr(0, 3);
       world().after(0s, nullptr, [host] { settle_on(host); });
     }
     co_return;
   });
 }
 
-Machine& lose_an_end() {
+// Returns the destination, at some moment around the handover.
+Machine& begin_move() {
   give_order([](control::Coordinator& coordinator) -> Task<> {
     api::DrainRequest request;
     request.add_places("r1");
@@ -145,10 +150,33 @@ Machine& lose_an_end() {
   };
   require(world().run_until(has_begun, 60s), "no progress: the move does not begin");
   world().run_for(world().between(0ms, world().one_in(4) ? 40ms : 12ms));
-  Machine& lost = world().one_in(2) ? *destination : machine_named("r1a");
-  spdlog::info("FAULT: power loss on {}", lost.name);
-  lose_power(lost);
-  return lost;
+  return *destination;
+}
+
+// The manual's steps, for as long as hosts dispute the store.
+void accept_and_follow_advice() {
+  ask_the_coordinator([](control::Coordinator& coordinator) -> Task<> {
+    control::ClusterApi api(coordinator);
+    const api::Status status = co_await api.status();
+    if (status.disputes().empty()) co_return;
+    api::AcceptStore request;
+    request.set_store_id(status.store_id());
+    co_await api.accept_store(request, "sim");
+    note("a backup was accepted");
+  });
+  follow_advice();
+}
+
+// No host fails, so the domain has no excuse for being off afterwards.
+void restore_a_backup(const Store& backup) {
+  world().run_for(world().between(0ms, world().one_in(4) ? 1s : 20ms));
+  spdlog::info("FAULT: the store is lost");
+  serving_store() = nullptr;
+  for (const char* name : kControlHosts) kill_daemon(machine_named(name));
+  world().run_for(30s);  // no request to the lost store is on its way by then
+  serving_store() = &(the_store() = backup);
+  for (const char* name : kControlHosts) start_daemon(machine_named(name), kCap);
+  await_calm(accept_and_follow_advice);
 }
 
 }  // namespace
@@ -161,7 +189,15 @@ void run_lost_host_workload(uint64_t seed) {
   send_libvirt_events();
   audit_the_domains();
 
-  Machine& lost = lose_an_end();
+  world().run_for(15s);
+  const Store before_the_move = the_store();
+  Machine& destination = begin_move();
+  if (world().one_in(4))
+    return restore_a_backup(Store(world().one_in(2) ? before_the_move : the_store()));
+
+  Machine& lost = world().one_in(2) ? destination : machine_named("r1a");
+  spdlog::info("FAULT: power loss on {}", lost.name);
+  lose_power(lost);
   world().run_for(world().between(0s, 20s));
   for (int event = 0; event < kEvents; ++event) {
     any_event(lost);

@@ -131,10 +131,12 @@ void Settlement::check_former_keepers() const {
 
 void Settlement::check_no_rival() const {
   const Holders others = holders.without({keeper});
-  // `virsh migrate` leaves a definition behind. That is no rival of the host that had the domain.
-  const bool stays = std::ranges::all_of(moves, [&](const UnsettledMove& move) {
-    return move.kind != kUnknown && move.record.domain().keeper() == keeper;
-  });
+  // `virsh migrate` leaves a definition behind. That is no rival of the host that runs the domain,
+  // or had it.
+  const bool stays = holders.running.contains(keeper) || holds_only_copy() ||
+                     std::ranges::all_of(moves, [&](const UnsettledMove& move) {
+                       return move.kind != kUnknown && move.record.domain().keeper() == keeper;
+                     });
   if (const Names& rivals = others.running.empty() && !stays ? others.startable : others.running;
       !rivals.empty()) {
     throw Error(Error::kConflict,

@@ -293,6 +293,7 @@ TEST_F(NovaTest, AVerdictOutlastsItsDrainUntilNovaAgrees) {
     cancellation.set_action(api::UpdateDrain::CANCEL);
     co_await drain_api().update_drain(cancellation, "ada");
     co_await finish(started);
+    co_await cordon("r3", false);  // a drain is kept for as long as its cordon
     for (int i = 0; i < 20; ++i) co_await drain("r3-h01");
     co_await eventually([&] { return control_->ledger.drains.find(started.id()) == nullptr; });
     co_await gc_records(cluster());

@@ -32,6 +32,7 @@ class RecordGcTest : public CoordinatorTest {
 TEST_F(RecordGcTest, AnImageKeepsItsAgeWhenItsMoveIsForgotten) {
   test([&]() -> Task<> {
     const api::Drain first = co_await drain("r1-h01", "r2");
+    co_await cordon("r1-h01", false);  // a drain is kept for as long as its cordon
     for (int i = 0; i < 20; ++i) co_await drain("r3-h01");
     co_await eventually([&] { return coordinator().records().moves_of(first.id()).empty(); });
     EXPECT_EQ((co_await prune_older_than(3600)).images(), 0);

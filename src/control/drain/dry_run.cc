@@ -370,9 +370,10 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     request.drain.set_cap_bits_per_second(kNoCap);
     const Plan fastest = co_await make_plan(cluster, survey, request);
     if (const double least = fastest.totals.seconds(); least > deadline_seconds) {
+      plan.totals.set_deadline_obstacle(fmt::format(
+          "its traffic needs a cap of {}, and even then its hosts need about {}",
+          format_bit_rate(plan.totals.cap_for_deadline()), format_duration(from_seconds(least))));
       plan.totals.clear_cap_for_deadline();
-      plan.totals.set_deadline_obstacle("its hosts need about " +
-                                        format_duration(from_seconds(least)));
     }
   }
   co_return std::move(plan.totals);

@@ -105,13 +105,15 @@ std::string read_own_address(const ConfigTable& root) {
   const auto subnet = asio::ip::make_network_v4(given.substr(0, colon), malformed);
   if (malformed) root.reject("address", "is not a subnet and a port, such as 10.0.0.0/8:7420");
   const std::set<std::string> own = own_addresses_in(subnet);
-  if (own.size() != 1) {
+  if (own.size() == 1) return *own.begin() + given.substr(colon);
+  try {
+    root.reject("address",
+                fmt::format("this host must have one address in that subnet, and has {}",
+                            own.empty() ? "none" : fmt::to_string(fmt::join(own, " and "))));
+  } catch (const Error& error) {
     // That may pass, as when DHCP is late, and systemd restarts no daemon after bad input.
-    throw Error(Error::kFailed,
-                "address {}: this host must have one address in that subnet, and has {}", given,
-                own.empty() ? "none" : fmt::to_string(fmt::join(own, " and ")));
+    throw Error(Error::kFailed, "{}", error.what());
   }
-  return *own.begin() + given.substr(colon);
 }
 
 GuestHostConfig read_guest_host(const ConfigTable& root) {

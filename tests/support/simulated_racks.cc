@@ -108,7 +108,9 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::ResendCount> {
         sources_in_tally_ = request.sources_size();
         ++tallies_;
-        co_return resends;
+        proto::ResendCount reply = resends;
+        for (const auto& source : request.sources()) reply.add_answered_sources(source.name());
+        co_return reply;
       });
   network.listen();
   ledger_.leaders.put(transaction, name, 0, leader);

@@ -6,8 +6,6 @@ It runs under lab/kvm/run, whose kernel is its own, since libvirt needs control 
 In the control the domain's memory is anonymous.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A2
 # Slow: it needs Ceph, or an emulated host with KVM.
 
 

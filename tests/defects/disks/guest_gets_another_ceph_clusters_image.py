@@ -8,8 +8,6 @@ In the control both hosts use one cluster.
 It needs Ceph in build/services-bookworm, as tests/libvirt/services unpacks it.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 # Slow: it needs Ceph, or an emulated host with KVM.
 
 

@@ -3,8 +3,6 @@
 Control: Nova's own live migration moves it.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 # Slow: it starts a cloud of its own.
 
 

@@ -3,8 +3,6 @@
 Control: gangwayd is started again, and the move ends, before the same two commands.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 # Slow: it starts a cloud of its own.
 
 import contextlib

@@ -4,8 +4,6 @@ Then one instance is stopped and started, and Nova itself migrates the other.
 Control: gangwayd dies with no move under way.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

@@ -3,8 +3,6 @@
 Control: the deletion comes after the move.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

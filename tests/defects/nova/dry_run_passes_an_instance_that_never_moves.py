@@ -3,8 +3,6 @@
 Control: the image lacks that property.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E10
 # Slow: it starts a cloud of its own.
 
 

@@ -4,8 +4,6 @@ instance as ACTIVE on its new host, and an administrator has Nova migrate it on.
 Control: no delay.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import contextlib

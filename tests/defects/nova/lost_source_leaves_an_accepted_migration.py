@@ -5,8 +5,6 @@ source returns.
 Control: the power goes a second later, when the status is "preparing".
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import contextlib

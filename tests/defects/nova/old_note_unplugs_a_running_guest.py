@@ -4,8 +4,6 @@ nova-compute is restarted, and then gangwayd is started again.
 Control: nova-compute is not restarted.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 

@@ -4,8 +4,6 @@ Nova accepts that. Another project's instance is then drained.
 Control: the number is 2.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import json

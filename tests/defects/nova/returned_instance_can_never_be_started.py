@@ -4,8 +4,6 @@
 Control: the power goes just before the guest resumes.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import contextlib

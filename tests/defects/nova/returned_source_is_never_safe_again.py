@@ -4,8 +4,6 @@ deleted rows, as a nightly job does. The host returns, and is drained.
 Control: the rows are not archived.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A6
 # Slow: it starts a cloud of its own.
 
 import subprocess

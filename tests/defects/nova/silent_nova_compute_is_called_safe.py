@@ -4,8 +4,6 @@ The host is drained, and then nova-compute goes on.
 Control: it has hung for only ten seconds when the drain starts.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
 # Slow: it starts a cloud of its own.
 
 import signal

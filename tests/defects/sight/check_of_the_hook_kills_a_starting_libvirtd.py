@@ -5,8 +5,6 @@ A new libvirtd locks its pid file, loads its drivers, and only then catches that
 hook. The script draws that moment out. In the control gangwayd is stopped for as long.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K5
 
 import contextlib
 import os

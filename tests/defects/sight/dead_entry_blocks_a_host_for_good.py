@@ -4,8 +4,6 @@ libvirt then lists the domain there as paused, with no QEMU, and Gangway leaves 
 become safe. With the argument `autostart` the domain has autostart. The control kills libvirtd once QEMU is there.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import sys
 

@@ -56,8 +56,9 @@ TEST_F(ConfigTest, ReadsBothKindsOfHost) {
 TEST_F(ConfigTest, OneFileServesAllHosts) {
   const Config host = read(absl::StrReplaceAll(
       kHost, {{"name =", "#"}, {"rack =", "#"}, {"10.1.0.1", "127.0.0.0/30"}, {"1GiB", "50 %"}}));
-  expect_refused(kHost, "10.1.0.1", "198.51.100.0/24",
-                 "d.toml:3: address: this host must have one");
+  const std::string not_yet = absl::StrReplaceAll(kHost, {{"10.1.0.1", "198.51.100.0/24"}});
+  EXPECT_THAT([&] { read(not_yet); },
+              Fails(Error::kFailed, "d.toml:3: address: this host must have one"));
   expect_refused(kHost, "10.1.0.1", "10.0.0.0/33", "d.toml:3: address: is not a subnet");
   EXPECT_EQ(host.name, "h1");
   EXPECT_EQ(host.address, "127.0.0.1:7420");

@@ -47,10 +47,10 @@ def test_shut_off_domains_keep_their_groups_rule_and_need_room(lab, rule, places
     fleet.connection(SOURCE).defineXML(xml("huge").replace(">32<", ">4000000<"))
     for options in ["--dry-run"], []:
         found = definitions(fleet, *options, status=3)
-        assert "has room to start it" in found.pop("huge")["reason"]
         hosts = [each["destination"] for each in found.values() if each["destination"]]
         assert len(hosts) == len(set(hosts)) == places and "r03-h01" not in hosts
         assert sum("group" in each["reason"] for each in found.values()) == 3 - places
+        assert "has room to start it" in found["huge"]["reason"]
 
 
 def test_a_definition_goes_to_the_host_that_has_its_private_secret(lab):

@@ -57,10 +57,8 @@ def test_the_disks_get_their_owner_back_after_a_failure_that_nothing_foretold(la
         file.touch()
     fleet.start(SOURCE, "web", devices=qcow2(disks[0]) + medium + log)
     fleet.wait_until_listed({"web": SOURCE})
-    stamp, count = (f"trusted.libvirt.security.{each}_dac" for each in ("timestamp", "ref"))
-    own = lab.layout.host(SOURCE).libvirt / "lib/consoles/log"
-    os.setxattr(file, stamp, os.getxattr(own, stamp))
-    os.setxattr(file, count, b"garbled")
+    fleet.start(THERE, "neighbour", devices=log)  # libvirt heeds only a count that it has stamped
+    os.setxattr(file, "trusted.libvirt.security.ref_dac", b"garbled", os.XATTR_REPLACE)
 
     drain = lab.start_drain("r01")  # no other host has that file
     wait_for(lambda: "malformed refcount" in fleet.log(SOURCE), 30)

@@ -118,7 +118,16 @@ Task<> Client::persist(Exchange& exchange) {
           stream_->tls.next_layer().close();
         co_return kDeadAfter;
       };
-      co_await with_periodic(ask(exchange), give_up_if_stopped);
+      boost::system::error_code broken;  // with_periodic() would make an Error of it
+      const auto try_to_ask = [&]() -> Task<> {
+        try {
+          co_await ask(exchange);
+        } catch (const boost::system::system_error& error) {
+          broken = error.code();
+        }
+      };
+      co_await with_periodic(try_to_ask(), give_up_if_stopped);
+      if (broken) throw boost::system::system_error(broken);
       if (exchange.status == http::status::ok) co_return;
       if (exchange.error().kind() != Error::kUnknown) throw exchange.error();
       miss = {exchange.error().what()};

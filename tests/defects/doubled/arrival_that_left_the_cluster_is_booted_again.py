@@ -15,6 +15,7 @@ from test_held_copies import empty_run_dir
 
 def case(lab, fleet):
     outside = "r02-h03"  # it leaves the cluster, and keeps its libvirt
+    fleet.drain(outside)
     lab.command("strike", "pause", outside)
     wait_for(lambda: attempt(lab, "host", "forget", outside)[0] == 0)
     with_breakpoints(lab, "web")

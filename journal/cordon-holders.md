@@ -11,6 +11,7 @@ Independent reviews showed four such orders, with no fault.
 | **One holder for each name on a certificate, and one for rolls** | Chosen. A site that drains and uncordons under different names needs `--force`. People who share a certificate are one holder |
 
 A place also counts how often it was taken. A request notes that number when it arrives, and lifts nothing once it has changed.
+A holder's repeated `cordon` is counted only while such a request is under way, and otherwise writes nothing. No request outlasts its coordinator's term.
 A roll's command is not a holder, since nobody may override it: it holds its rack through the roll's own record, until its end is reported or `rolls cancel --ended` says so.
 A cordon that was stored without holders belongs to every administrator, and to the open roll that made it.
 

@@ -274,8 +274,8 @@ std::shared_ptr<Reconciler> Coordinator::reconciler() const {
 }
 
 Task<std::shared_ptr<Reconciler>> Coordinator::confirmed_reconciler() {
-  if (leading()) co_await catch_up();
-  const auto confirmed = reconciler();
+  const auto confirmed = reconciler();  // no request outlasts the term in which it arrived
+  co_await catch_up();
   co_await confirmed->cluster.term.settle_changes();
   if (confirmed != reconciler()) throw not_leader();
   co_return confirmed;

@@ -32,6 +32,9 @@ class Reconciler {
   // Administrators' changes are checked against each other's results, so they take turns.
   Task<Semaphore::Permit> await_turn();
   Time last_withdrawal = Time::min();  // an uncordon, or the cancellation of a drain
+  // Each request that may yet lift a cordon keeps a copy, from before its first wait.
+  const std::shared_ptr<void> lifting = std::make_shared<char>();
+  bool is_lifting() const { return lifting.use_count() > 1; }
   OtherDrains other_drains(const std::string& drain) const;
   // A staging reserves no memory against a drain, but two stagings do not count on the same.
   OtherDrains other_drains_and_stagings(const std::string& staging) const;

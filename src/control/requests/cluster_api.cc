@@ -76,16 +76,19 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
   }
 }
 
-// A cordon that its holder repeats is written too, so that no older request lifts it.
-Task<> take_cordons(ClusterView& cluster, Names places, std::string actor) {
+// A cordon that its holder repeats is written only to stop an older request from lifting it.
+Task<> take_cordons(Reconciler& reconciler, Names places, std::string actor) {
+  ClusterView& cluster = reconciler.cluster;
   for (const std::string& place : places) {
     check_place(cluster.records, place);
     cluster.ledger.places.require_readable(place);
   }
   for (const std::string& place : places) {
     co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-      stage_cordon(cluster.records, transaction, place, actor);
-      if (has(cluster.records.place(place).holders(), actor)) return {};
+      const bool is_repeat = has(cluster.records.place(place).holders(), actor);
+      if (!is_repeat || reconciler.is_lifting())
+        stage_cordon(cluster.records, transaction, place, actor);
+      if (is_repeat) return {};
       return Event{actor, "cordon", place, "", "takes no more guests"};
     });
   }
@@ -116,11 +119,12 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
     throw Error(Error::kInvalid, "only an uncordon can be forced");
   const Names places(request.places().begin(), request.places().end());
   const Uncordon uncordon(records_, places, {.holder = actor, .is_forced = request.force()});
+  const auto lifting = request.cordoned() ? nullptr : coordinator_.reconciler()->lifting;
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const auto permit = co_await reconciler->await_turn();
   api::CordonResult result;
   if (request.cordoned()) {
-    co_await take_cordons(reconciler->cluster, places, actor);
+    co_await take_cordons(*reconciler, places, actor);
     co_return result;
   }
   const auto after = uncordon.check();

@@ -156,6 +156,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
                                            std::string holder, std::function<void()> check_wanted) {
   const Names homes(request.return_to().begin(), request.return_to().end());
   const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
+  const auto lifting = homes.empty() ? nullptr : coordinator_.reconciler()->lifting;
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   if (request.places().empty()) co_await reconciler->cluster.await_polled();

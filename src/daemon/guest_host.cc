@@ -12,6 +12,7 @@
 #include "guest/memory.h"
 #include "libvirt/host/host.h"
 #include "libvirt/host/start_hook.h"
+#include "libvirt/migration/notes.h"
 
 namespace gangway::daemon {
 namespace {
@@ -79,7 +80,8 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   // Only now is it certain that no old daemon runs, since it would have the port.
   if (agent::MoveFiles* files = agent.move_files()) {
     const ledger::Self self{config.name, config.boot_id};
-    co_await convert_old_notes("/", host.run_dir, self, *files, libvirt::write_start_hook);
+    co_await convert_old_notes("/", host.run_dir, libvirt::kBesideLibvirt, self, *files,
+                               libvirt::write_start_hook);
   }
   co_await agent.run();
 }

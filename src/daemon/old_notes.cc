@@ -5,7 +5,6 @@
 #include "base/names.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/upgrade.h"
-#include "libvirt/migration/notes.h"
 #include "proto/upgrade.pb.h"
 
 namespace gangway::daemon {
@@ -56,18 +55,17 @@ proto::MoveFile file_for(const proto::OldDomainNote& note, const std::string& uu
 }
 
 // Only a domain with these notes is ever resumed, and they are now kept beside libvirt's state.
-void carry_hold_over(const Path& root, const Path& directory) {
-  if (!fs::exists(directory / "hold") || !fs::exists(directory / libvirt::kProcessNote)) return;
-  const Path notes = root / libvirt::notes_of(directory).relative_path();
+void carry_hold_over(const Path& directory, const Path& notes) {
+  if (!fs::exists(directory / "hold") || !fs::exists(directory / "process")) return;
   fs::create_directories(notes);
-  for (const char* name : {libvirt::kProcessNote, "hold"})
+  for (const char* name : {"process", "hold"})
     replace_unsynced_file(notes / name, read_file(directory / name));
 }
 
 }  // namespace
 
-Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::MoveFiles& files,
-                         std::function<void()> write_hook) {
+Task<> convert_old_notes(Path root, Path run_dir, Path beside_libvirt, ledger::Self self,
+                         agent::MoveFiles& files, std::function<void()> write_hook) {
   // A boot would put each hook.sh among the hooks again, so those go before the hooks.
   std::vector<Path> old;
   for (const char* directory : {kSpareNotes, kNotes}) {
@@ -89,7 +87,8 @@ Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::Move
     const auto note = read_note(root, uuid, self.boot_id);
     if (!note) continue;
     const proto::MoveFile converted = file_for(*note, uuid, run_dir, self.host);
-    carry_hold_over(root, run_dir / fmt::format("{:016x}", converted.instance()));
+    const std::string instance = fmt::format("{:016x}", converted.instance());
+    carry_hold_over(run_dir / instance, beside_libvirt / instance);
     co_await files.write(converted);
   }
   for (size_t i = 0; i < old.size(); ++i) {

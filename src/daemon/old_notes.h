@@ -10,7 +10,7 @@ namespace gangway::daemon {
 // `write_hook` must put the new hook in place. No domain is unguarded at any moment, and a crash
 // only makes it start again. It needs neither libvirtd nor the store. It blocks the loop, so call
 // it before the agent runs.
-Task<> convert_old_notes(Path root, Path run_dir, ledger::Self self, agent::MoveFiles& files,
-                         std::function<void()> write_hook);
+Task<> convert_old_notes(Path root, Path run_dir, Path beside_libvirt, ledger::Self self,
+                         agent::MoveFiles& files, std::function<void()> write_hook);
 
 }  // namespace gangway::daemon

@@ -31,7 +31,8 @@ class OldNotes : public testing::Test {
   }
   void convert(agent::MoveFiles& files, const std::function<void()>& write_hook = [] {}) const {
     run([&] {
-      return convert_old_notes(root_, root_ / "run", {"a", "this boot"}, files, write_hook);
+      return convert_old_notes(root_, root_ / "run", root_ / "run/libvirt/gangway",
+                               {"a", "this boot"}, files, write_hook);
     });
   }
   Fate fate_of(const std::string& file, const std::string& content) const {

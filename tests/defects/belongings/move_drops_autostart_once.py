@@ -3,6 +3,8 @@
 The control uses plain `virsh autostart`.
 """
 
+# Slow: it needs libvirt 11.3, which `tests/libvirt/backports` fetches and CI lacks.
+
 import subprocess
 
 from ownership_lab import Bug, CONTROL, SOURCE, attempt, run, use_libvirt_11, within

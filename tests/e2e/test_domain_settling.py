@@ -176,7 +176,8 @@ def test_a_returned_domain_starts_only_on_the_file_that_it_wrote_last(lab, chang
     if change == "none":
         lab.gangway(*advice_in(lab.vms()["db"]["last_error"]))
     else:
-        lab.gangway("vm", "settle", "db", "--on", SOURCE, "--disk", f"vda={last}")
+        form = "" if "snapshot" in change else "qcow2:"
+        lab.gangway("vm", "settle", "db", "--on", SOURCE, "--disk", f"vda={form}{last}")
     assert written_file(start_when_settled(fleet.domain(SOURCE, "db"))) == last
 
 

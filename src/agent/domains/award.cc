@@ -12,7 +12,7 @@ Task<> fence_for_award(DomainParts& parts, proto::GuestRecord record) {
   proto::MoveFile file;
   file.set_move(record.decided_move());
   *file.mutable_guest() = record.definition();
-  file.set_instance(record.verdict().award().id());
+  file.set_instance(random_id());
   file.set_source(self.host);
   file.set_destination(self.host);
   file.set_boot_id(self.boot_id);

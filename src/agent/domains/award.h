@@ -6,7 +6,7 @@
 namespace gangway::agent {
 
 // For a keeper that has no move file. It writes one, so that the domain cannot be started until
-// the Settler has carried the award out.
+// the Settler has carried out its award, or ended its wait.
 Task<> fence_for_award(DomainParts& parts, proto::GuestRecord record);
 
 // Returns the ledger's answer to the report that it is done. It is safe to repeat.

@@ -314,7 +314,8 @@ Task<> DomainMoves::end_move_without_file(proto::GuestRecord record) {
   const MoveId move{record.first_instance()};
   const Verdict verdict = ledger::verdict_of(record, self_.host, move);
   const bool is_owner = record.owner() == self_.host;
-  if (ledger::is_award_due(record.verdict())) co_return co_await fence_for_award(parts_, record);
+  if (ledger::is_keeper_fenced(record.verdict()))
+    co_return co_await fence_for_award(parts_, record);
   // A destination may yet be asked to begin.
   if (verdict == Verdict::kUnknown || (verdict == Verdict::kOpen && !is_owner)) co_return;
   const proto::LibvirtDomain& domain = record.definition().libvirt();

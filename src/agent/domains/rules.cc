@@ -30,15 +30,16 @@ MoveStep as_winner(const MoveFacts& facts) {
   if (facts.process == kHeld) return facts.verdict == Verdict::kWon ? kResume : kEndProcess;
   if (facts.process == kHeldButRuns) return kResume;
   if (facts.word == kAwardDue) return kCarryOutAward;
-  const bool is_down = facts.process == kNone && facts.is_defined;
+  const bool is_down = facts.process == kNone;
   // The domain may have run at its destination, and have other disks by now than this definition.
   if (is_down && is_returned(facts) && facts.has_disks_in_doubt) return kAwaitDisks;
-  const bool missed_autostart = is_down && facts.has_rebooted && facts.autostart != kOff &&
-                                !is_returned(facts) && facts.word != kAwarded;
+  // It may have been put elsewhere meanwhile, and would start here now or at the next boot.
+  const bool missed_autostart =
+      is_down && facts.is_defined && facts.has_rebooted && facts.autostart != kOff;
   if (missed_autostart && facts.word != kCleared) return kAwaitSearch;
   if (facts.word == kWaiting) return kEndWait;
   if (facts.autostart == kParked) return kUnparkAutostart;
-  return missed_autostart ? kReleaseAndStart : kRelease;
+  return missed_autostart && !is_returned(facts) && !facts.is_awarded ? kReleaseAndStart : kRelease;
 }
 
 MoveStep as_loser(const MoveFacts& facts) {
@@ -55,7 +56,7 @@ MoveStep as_loser(const MoveFacts& facts) {
 }  // namespace
 
 bool is_returned(const MoveFacts& facts) {
-  return facts.is_source && facts.verdict == Verdict::kWonShutOff && facts.word < kAwardDue;
+  return facts.is_source && facts.verdict == Verdict::kWonShutOff && !facts.is_awarded;
 }
 
 MoveStep next_step(const MoveFacts& facts) {

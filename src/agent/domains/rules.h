@@ -16,7 +16,7 @@ struct MoveFacts {
   bool owes_definition = false;  // the domain had one, and its arrival has not been reported
   bool awaits_keeper = false;    // at a loser: see ledger::awaits_keeper()
   // At a winner: see proto::Verdict.
-  enum class Word { kUnasked, kWaiting, kCleared, kAwardDue, kAwarded };
+  enum class Word { kUnasked, kWaiting, kCleared, kAwardDue };
   Word word = Word::kUnasked;
 
   // From libvirt.
@@ -35,6 +35,7 @@ struct MoveFacts {
   Autostart autostart = Autostart::kOff;
   bool is_redefined = false;  // others have replaced the definition that the move brought here
   bool has_disks_in_doubt = false;  // it counts only for a domain that was returned to its source
+  bool is_awarded = false;          // from the ledger: `gangway vm settle` has named this host
 
   auto operator<=>(const MoveFacts&) const = default;
 };

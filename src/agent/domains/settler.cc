@@ -86,11 +86,13 @@ Task<> Settler::gather_facts() {
   }
   const proto::Verdict& verdict = record_->verdict();
   facts_.word = ledger::is_award_due(verdict)               ? Word::kAwardDue
-                : verdict.has_award()                       ? Word::kAwarded
                 : verdict.cleared_boot_id() == self.boot_id ? Word::kCleared
                 : verdict.wait().cause() != Wait::NONE      ? Word::kWaiting
                                                             : Word::kUnasked;
-  if (is_returned(facts_) && facts_.process == Process::kNone && facts_.is_defined) {
+  facts_.is_awarded = verdict.has_award();
+  // Without a definition here, the destination has the only one.
+  if (is_returned(facts_) && facts_.process == Process::kNone &&
+      (facts_.is_defined || !domain_.is_transient())) {
     doubt_ = co_await doubt_about_disks(parts_, file_.guest());
     facts_.has_disks_in_doubt = !doubt_.empty();
   }

@@ -23,7 +23,8 @@ constexpr Duration kHostsPollInterval = 100ms;
 constexpr Duration kNovaPollInterval = 1s;
 
 bool awaits_administrator(const proto::MoveRecord* move) {
-  return move->domain().wait().cause() == proto::Verdict::Wait::DISKS;
+  return move->domain().wait().cause() == proto::Verdict::Wait::DISKS &&
+         !move->domain().wait().boot_id().empty();
 }
 
 // A host that fencing has just switched off may be back in a moment. That is worth waiting for,

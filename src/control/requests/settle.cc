@@ -46,7 +46,9 @@ bool is_tidying_up(const Records& records, const std::string& host, const std::s
   return std::ranges::any_of(unsettled_on(records, host, uuid), [&](const proto::MoveRecord* move) {
     const proto::Verdict& verdict = move->domain();
     if (verdict.keeper() != host) return !ledger::awaits_keeper(*move);
-    return verdict.wait().cause() == Wait::NONE && !ledger::is_award_due(verdict);
+    const bool says_it_waits =
+        verdict.wait().cause() != Wait::NONE && !verdict.wait().boot_id().empty();
+    return !says_it_waits && !ledger::is_award_due(verdict);
   });
 }
 
@@ -67,6 +69,7 @@ struct Settlement {
   bool has_latest_definition() const;
   void check_former_keepers() const;
   void check_no_rival() const;
+  Task<> check_storage();
   Task<> check_keeper();
   Task<> write(std::string actor);
 
@@ -99,7 +102,8 @@ bool Settlement::has_latest_definition() const {
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
   const auto ran_there_last = [&](const UnsettledMove& move) {
     const proto::MoveRecord& record = move.record;
-    if (record.domain().wait().cause() == Wait::SEARCH) return record.domain().keeper() == keeper;
+    if (record.domain().wait().cause() == Wait::SEARCH && record.domain().keeper() == keeper)
+      return true;
     if (ledger::is_of_upgrade(record)) return !record.domain().award().defines();
     return ledger::is_returned(record) && keeper == record.destination() && fence != nullptr &&
            fence->move() == record.id();
@@ -156,6 +160,24 @@ void Settlement::check_no_rival() const {
   }
 }
 
+// The same path may lead to other files there. The move has checked that for its own ends, and an
+// administrator who has defined the domain on a host vouches for that one.
+Task<> Settlement::check_storage() {
+  if (listing.domains.contains(uuid)) co_return;
+  for (const UnsettledMove& move : moves) {
+    const auto& stored = move.record.domain().definition().libvirt().needs();
+    if (stored.empty() || keeper == move.record.source() || keeper == move.record.destination())
+      continue;
+    const std::vector<std::string> needs(stored.begin(), stored.end());
+    const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
+    if (!unmet) throw Error(Error::kConflict, "{} has not said whether it has the storage", keeper);
+    for (const std::string& why : *unmet) {
+      if (!why.empty())
+        throw Error(Error::kConflict, "{} cannot be settled: {} {}", name, keeper, why);
+    }
+  }
+}
+
 // Has the keeper try all that it will have to do.
 Task<> Settlement::check_keeper() {
   const proto::GuestDefinition& domain = moves.back().record.domain().definition();
@@ -174,8 +196,11 @@ Task<> Settlement::check_keeper() {
   };
   // The paused copy of a transient domain leaves no definition when it is ended.
   const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid);
-  award.set_defines(!award.as_it_is() && (!listing.domains.contains(uuid) || is_transient ||
-                                          std::ranges::any_of(moves, is_half_defined)));
+  // XML that was defined by hand lacks the autostart and the checkpoints.
+  const bool is_by_hand = !error && holders.startable.contains(keeper);
+  award.set_defines(!award.as_it_is() &&
+                    (is_by_hand || !listing.domains.contains(uuid) || is_transient ||
+                     std::ranges::any_of(moves, is_half_defined)));
   if (error && (award.defines() || error->kind() == Error::kUnknown)) throw Error(*error);
   if (!error) *order.mutable_saved() = saved;
   *order.mutable_definition() = domain;
@@ -196,6 +221,7 @@ Task<> Settlement::write(std::string actor) {
                             order.award().as_it_is();
     proto::MoveRecord next =
         only_waits ? ledger::cleared(move) : ledger::awarded(move, keeper, order.award());
+    next.mutable_domain()->set_cleared_boot_id(value_at(boots, keeper));
     if (holds_only_copy()) next.mutable_domain()->set_is_shut_off(false);
     if (kind == kUncommitted) {
       ledger.stage(verdicts, move.guest(), revision, {.remove = true, .move = next});
@@ -311,6 +337,7 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
     Settlement settlement{cluster, request, survey, boots, uuid, moves};
     settlement.check_former_keepers();
     settlement.check_no_rival();
+    co_await settlement.check_storage();
     co_await settlement.check_keeper();
     co_await settlement.write(actor);
   }

@@ -37,16 +37,21 @@ std::optional<GuestRecord> record_for(const std::string& host, const MoveRecord&
   return record;
 }
 
-// A source that learns that it has won may remove its move file at any moment.
-DomainAnswer show_verdict(Effect effect, const MoveRecord& move, const std::string& host) {
-  if (host == move.source() && move.domain().source_is_fenced())
-    effect.move.emplace(move).mutable_domain()->clear_source_is_fenced();
+// A source that learns that it has won may remove its move file at any moment. After a
+// return it must first say so, since the destination may have a later definition.
+DomainAnswer show_verdict(Effect effect, MoveRecord move, const std::string& host) {
+  if (host == move.source() && move.domain().source_is_fenced()) {
+    move.mutable_domain()->clear_source_is_fenced();
+    if (is_returned(move)) move.mutable_domain()->mutable_wait()->set_cause(Wait::DISKS);
+    effect.move = move;
+  }
   return {std::move(effect), record_for(host, move)};
 }
 
 // A late copy of a request must not bring back a wait that the coordinator has ended.
 bool is_outdated(const Wait& wait, const proto::Verdict& verdict) {
-  return verdict.has_award() || wait.boot_id() == verdict.cleared_boot_id();
+  return (verdict.has_award() && wait.cause() == Wait::DISKS) ||
+         wait.boot_id() == verdict.cleared_boot_id();
 }
 
 DomainAnswer hear_keeper(MoveRecord move, const ChangeGuest::Confirm& said) {
@@ -82,7 +87,10 @@ DomainAnswer settle(MoveRecord move, const std::string& host) {
     return {};
   unsettled.erase(found);
   if (host == move.source()) move.mutable_domain()->clear_source_is_fenced();
-  if (host == move.domain().keeper()) move.mutable_domain()->clear_wait();
+  if (host == move.domain().keeper()) {
+    move.mutable_domain()->clear_wait();
+    move.mutable_domain()->mutable_definition()->mutable_libvirt()->clear_needs();
+  }
   return {.effect = {.move = std::move(move)}};
 }
 
@@ -181,6 +189,11 @@ Effect with_verdict(Effect effect) {
   verdict.clear_unsettled();
   if (guest.owner() != effect.move->source() || guest.has_move()) verdict.clear_source_is_fenced();
   *verdict.mutable_definition() = definition_for_verdict(guest);
+  // `gangway vm settle` may yet give it to a host whose storage nobody has compared.
+  for (const std::string& need : guest.definition().libvirt().needs()) {
+    if (verdict.source_is_fenced() && (need.starts_with("storage ") || need.starts_with("volume ")))
+      verdict.mutable_definition()->mutable_libvirt()->add_needs(need);
+  }
   verdict.set_keeper(guest.owner());
   verdict.set_boot_id(guest.boot_id());
   verdict.set_is_shut_off(guest.state() != GuestRecord::RUNNING);

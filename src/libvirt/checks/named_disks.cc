@@ -61,7 +61,8 @@ void stack_on(pugi::xml_node disk, pugi::xml_node was, std::span<const Path> bet
   layer.append_copy(was.child("backingStore"));
 }
 
-void check_may_use(std::span<const Path> layers, Neighbours& neighbours, const Allowed& allowed) {
+void check_may_use(std::span<const Path> layers, bool writes_first, Neighbours& neighbours,
+                   const Allowed& allowed) {
   const auto check_one = [&](const Path& file, bool writes) {
     const std::string path = file.string();
     if (const auto why = why_forbidden((writes ? "write " : "read ") + path, allowed); !why.empty())
@@ -70,13 +71,45 @@ void check_may_use(std::span<const Path> layers, Neighbours& neighbours, const A
         !why.empty())
       throw Error(Error::kInvalid, "{}", why);
   };
-  for (const Path& layer : layers) check_one(layer, &layer == layers.data());
+  for (const Path& layer : layers) check_one(layer, writes_first && &layer == layers.data());
 }
 
-void set_image(pugi::xml_node disk, const Path& old, const Image& image, Neighbours& neighbours,
+std::string format_in(pugi::xml_node layer) {
+  return layer.select_node("driver/@type | format/@type").attribute().as_string("raw");
+}
+
+Path path_in(pugi::xml_node layer) {
+  return layer.select_node("source/@file | source/@dev").attribute().value();
+}
+
+// Null if the definition has no such file below that layer.
+pugi::xml_node layer_below(pugi::xml_node layer, const Path& file) {
+  do {
+    layer = layer.child("backingStore");
+  } while (layer && !(file_id(file) && file_id(path_in(layer)) == file_id(file)));
+  return layer;
+}
+
+// libvirt prefers a definition's chain to the headers, and an image may have been made anew under
+// its old name. No guest can write the header of an image that is opened as qcow2.
+void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& allowed) {
+  for (; format_in(layer) == "qcow2" && layer.child("backingStore");
+       layer = layer.child("backingStore")) {
+    const Path next = header_of(path_in(layer)).value_or(Qcow2Header()).backing_file;
+    const pugi::xml_node stated = layer.child("backingStore"), known = layer_below(layer, next);
+    if (!file_id(next) || known == stated) continue;
+    if (!known) check_may_use(chain_of(next), /*writes_first=*/false, neighbours, allowed);
+    layer.append_copy(known);
+    layer.remove_child(stated);
+  }
+}
+
+void set_image(pugi::xml_node disk, const Path& old, Image image, Neighbours& neighbours,
                const Allowed& allowed) {
   const std::string target = target_of(disk);
   require_image(target, image.file);
+  if (const auto known = layer_below(disk, image.file); known && image.format.empty())
+    image.format = format_in(known);
   const bool is_qcow2 = image.format != "raw" && read_qcow2_header(image.file);
   if (image.format == "qcow2" && !is_qcow2)
     throw Error(Error::kInvalid, "--disk {}: that file is no qcow2 image", target);
@@ -87,9 +120,7 @@ void set_image(pugi::xml_node disk, const Path& old, const Image& image, Neighbo
   const auto base = std::find_if(layers.begin() + 1, layers.end(), is_old);
   const bool is_overlay = base != layers.end();
   layers.erase(base, layers.end());
-  // A header is believed only if it leads to no other data than the guest's own.
-  const bool is_like_old = layers.size() == 1 && disk.select_node("driver[@type='qcow2']");
-  if (is_qcow2 && image.format.empty() && !is_overlay && !is_like_old) {
+  if (is_qcow2 && image.format.empty() && !is_overlay) {
     throw Error(Error::kInvalid,
                 "--disk {0}: that file has a qcow2 header, which a guest can also write to a raw "
                 "disk. Give its format, as in {0}=raw:FILE or {0}=qcow2:FILE",
@@ -106,7 +137,7 @@ void set_image(pugi::xml_node disk, const Path& old, const Image& image, Neighbo
         "give the domain that disk on this host, with `virsh define` or `virsh edit`",
         target);
   }
-  check_may_use(layers, neighbours, allowed);
+  check_may_use(layers, /*writes_first=*/true, neighbours, allowed);
 
   pugi::xml_document copy;
   const pugi::xml_node was = copy.append_copy(disk);
@@ -143,13 +174,14 @@ void set_disks(virConnectPtr connection, pugi::xml_node domain, const DiskFiles&
     if (!named.contains(target)) continue;
     const Image image = parse_image(named.at(target));
     const Path old = own.at(target);
-    const std::string format = found.node().child("driver").attribute("type").as_string("raw");
+    const std::string format = format_in(found.node());
     const bool is_same = image.file == old || (file_id(old) && file_id(image.file) == file_id(old));
     if (!is_same || (!image.format.empty() && image.format != format)) {
       set_image(found.node(), old, image, neighbours, allowed);
     } else if (old.is_absolute() && !found.node().select_node("source/@protocol")) {
       require_image(target, old);
     }
+    update_chain(found.node(), neighbours, allowed);
   }
 }
 

@@ -77,8 +77,11 @@ void Settling::change_own(const DomainHandle& own) const {
 }
 
 void Settling::define_saved() const {
-  if (!request.has_saved())
-    throw Error(Error::kConflict, "{} no longer has it; settle it again", host);
+  if (!request.has_saved()) {
+    throw Error(Error::kConflict,
+                "{0} no longer has its definition; run `gangway vm settle {1} --on {0}`", host,
+                guest);
+  }
   const bool is_foreign = request.saved().author() != host;
   const pugi::xml_document xml = parse_foreign_xml(unpack_xml(request.saved()));
   const proto::LibvirtDomain domain = read_definition(xml.child("domain")).libvirt();
@@ -123,7 +126,7 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
   if (request.only_check() || !request.award().defines()) return;
   const DomainHandle defined = get_domain(connection, settling.uuid);
   add_checkpoints(defined, request.saved());
-  set_autostart(defined, request.saved().autostart());
+  set_autostart(defined, request.saved().autostart() || has_autostart(defined));
   give_autostart_once(defined, request.saved().autostart_once());
 }
 

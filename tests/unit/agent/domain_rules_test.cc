@@ -31,12 +31,12 @@ std::vector<MoveFacts> all_inputs() {
                              Verdict::kWonShutOff, Verdict::kLost}) {
     for (const auto process : {kNone, kArriving, kHeld, kHeldButRuns, kFree}) {
       for (const auto arrival : {kNeverRan, kMayHaveRun, kRan}) {
-        for (int bits = 0; bits < 128; ++bits) {
+        for (int bits = 0; bits < 256; ++bits) {
           const auto bit = [&](int number) { return (bits >> number & 1) != 0; };
           for (const auto autostart : {kOff, kParked, kOn}) {
-            for (const auto word : {kUnasked, kWaiting, kCleared, kAwardDue, kAwarded}) {
+            for (const auto word : {kUnasked, kWaiting, kCleared, kAwardDue}) {
               all.push_back({bit(0), bit(1), verdict, bit(2), bit(3), word, process, arrival,
-                             bit(4), autostart, bit(5), bit(6)});
+                             bit(4), autostart, bit(5), bit(6), bit(7)});
             }
           }
         }
@@ -64,7 +64,7 @@ bool has_won(const MoveFacts& in) {
 bool is_to_start(const MoveFacts& in) {
   const bool has_newest = in.verdict == Verdict::kWon || (has_won(in) && !in.is_source);
   return has_newest && in.has_rebooted && in.autostart != kOff && in.process == kNone &&
-         in.is_defined && in.word == kCleared;
+         in.is_defined && in.word == kCleared && !in.is_awarded;
 }
 
 // All that may be true after the step. Nothing if the step waits, or removes the move file.
@@ -87,7 +87,8 @@ std::vector<MoveFacts> after_step(const MoveFacts& in) {
       may().autostart = kOff;
       break;
     case kCarryOutAward:
-      may().word = kAwarded;
+      may().word = kCleared;
+      out.back().is_awarded = true;
       break;
     case kEndWait:
       may().word = kUnasked;
@@ -144,9 +145,8 @@ TEST(NextStep, StartsOnlyWhatLibvirtWouldHaveStartedAtTheWinner) {
 
 TEST(NextStep, KeepsItsMoveFileWhileItHasPromisedThatOrItsDisksAreInDoubt) {
   expect_only_if({kRelease, kReleaseAndStart, kUnparkAutostart}, [](const MoveFacts& in) {
-    const bool is_in_doubt = in.is_source && in.verdict == Verdict::kWonShutOff &&
-                             in.word != kAwarded && in.has_disks_in_doubt && in.is_defined &&
-                             in.process == kNone;
+    const bool is_in_doubt = in.is_source && in.verdict == Verdict::kWonShutOff && !in.is_awarded &&
+                             in.has_disks_in_doubt && in.is_defined && in.process == kNone;
     return !has_won(in) || (in.word != kWaiting && in.word != kAwardDue && !is_in_doubt);
   });
 }

@@ -112,8 +112,12 @@ def test_a_returning_source_leaves_alone_a_domain_whose_move_was_aborted(lab, me
     assert fleet.copy(SOURCE, "web") == Copy(state, True, True)
 
 
-@pytest.mark.parametrize("outcome", ["aborted", "committed"])
-def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(lab, outcome):
+@pytest.mark.parametrize(
+    "outcome, by_name", [("aborted", True), ("aborted", False), ("committed", True)]
+)
+def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(
+    lab, outcome, by_name
+):
     fleet, keeper = Fleet(lab), SOURCE
     start(lab, fleet, "web", autostart=True)
     if outcome == "aborted":
@@ -135,7 +139,7 @@ def test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move(l
     assert qemu_processes(lab, "web") == qemus
 
     assert all(event["kind"] != "doubled" for event in lab.events("web"))
-    lab.gangway("vm", "settle", *(["--all"] if outcome == "aborted" else ["web", "--on", keeper]))
+    lab.gangway("vm", "settle", *(["web", "--on", keeper] if by_name else ["--all"]))
     wait_for(lambda: not move_files(lab))
     assert fleet.copies("web") == {keeper: Copy("running", True, True)}
     assert boots(lab, "web") == 1 and resumes_on(lab, "web", SOURCE) == before

@@ -53,6 +53,7 @@ void check_write(const std::string& key, const std::string& before, const std::s
     require(!domain.is_disk_in_doubt || !award.disks().empty() ||
                 move.domain().keeper() == move.destination(),
             "{} is settled without its disk", domain.name);
+    require(!was_decided || was.outcome() == move.outcome(), "an award changes a move's outcome");
     domain.is_disk_in_doubt = false;
     domain.is_returned = true;  // so only its administrator starts it
     return;

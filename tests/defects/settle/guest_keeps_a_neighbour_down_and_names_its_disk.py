@@ -2,6 +2,8 @@
 The destination of the domain `db` then loses power in its move. `db` has had no snapshot. It must start on
 its own disk, also if Gangway's advice is followed. With `control`, the guest writes other bytes."""
 
+# Slow: it takes a minute.
+
 
 from guards_lab import (
     IS_CONTROL,

@@ -3,6 +3,8 @@ host's root may read. `two` writes a header that names one.img, and is shut off.
 then loses power in its move. Whatever Gangway advises, `one` must not get that file.
 With `control`, the guests write other bytes."""
 
+# Slow: it takes a minute.
+
 
 from guards_lab import (
     IS_CONTROL,

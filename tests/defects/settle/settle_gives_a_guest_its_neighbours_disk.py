@@ -2,6 +2,8 @@
 then loses power in its move. Whatever Gangway advises, the guest must not get the disk of the domain `db`.
 With `control`, the guest writes other bytes."""
 
+# Slow: it takes a minute.
+
 
 from guards_lab import (
     IS_CONTROL,

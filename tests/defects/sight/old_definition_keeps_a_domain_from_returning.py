@@ -64,6 +64,7 @@ def case(lab):
     last = f"vda={image.with_suffix('.now')}"
     status, _ = attempt(lab, "vm", "settle", "db", "--on", SOURCE, "--disk", last)
     if advice and status == 0 and start_when_settled(fleet.domain(SOURCE, "db")):
+        assert fleet.copy(SOURCE, "db").autostart
         return "db was reported, and `vm settle` made it startable at its source"
     stale = Path(re.search("<source file='(.*?)'", fleet.domain(FORMER, "db").XMLDesc())[1]).name
     raise Bug(

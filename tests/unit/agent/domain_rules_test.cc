@@ -214,6 +214,9 @@ void expect_good_end(const MoveFacts& in) {
     EXPECT_TRUE(in.process != kHeld && in.process != kHeldButRuns);
     EXPECT_NE(in.autostart, kParked);
     EXPECT_EQ(last == kReleaseAndStart, is_to_start(in));
+    const bool missed_autostart =
+        in.has_rebooted && in.autostart != kOff && in.process == kNone && in.is_defined;
+    EXPECT_TRUE(!missed_autostart || in.word == kCleared);
   } else if (in.verdict == Verdict::kLost && in.process == kNone) {
     EXPECT_TRUE(last == kDiscard || (last == kRelease && !in.is_defined));
   } else if (in.verdict == Verdict::kLost) {

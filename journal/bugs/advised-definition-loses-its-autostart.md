@@ -1,8 +1,8 @@
-# A domain that is defined by hand and settled loses its autostart
+# A stranded domain that is recovered as advised loses its autostart
 Cause: down. State: fixed.
 
-**Found by.** An independent test of the new `vm settle`, before its release.
-**How it showed.** `vm definition` prints only XML.
-**What caused it.** The saved autostart and checkpoints were restored only with the saved definition.
+**Found by.** An independent review of the recovery from a lost host.
+**How it showed.** A domain with UEFI variables was defined from `vm definition` and settled, as `vm list` said. It had no autostart afterwards, and nothing said so.
+**What caused it.** `settle_definition()` restores the saved autostart and checkpoints only if the award itself defines the domain.
 **The fix.** A definition by hand that is shut off gets them too.
 **The test.** `tests/defects/settle/advised_definition_loses_its_autostart.py`

@@ -5,8 +5,6 @@ restores the saved autostart and checkpoints only if it defines the domain itsel
 The control's domain has no variables, so `vm settle` defines it.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 from faults_lab import Bug, CONTROL, SOURCE, attempt, drain_held, last_error, run, say, watch
 from domains import Fleet, xml

@@ -6,8 +6,6 @@ destination returns meanwhile, with the only definition that has the guest's sec
 control the source's libvirtd is back first.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 import subprocess
 

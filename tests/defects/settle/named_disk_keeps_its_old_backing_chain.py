@@ -7,8 +7,6 @@ libvirt prefers to the image's header. So weekly hides what the guest has writte
 control the new snapshot has another name.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import re
 import subprocess

@@ -6,8 +6,6 @@ copy of the overlay. The guest then sees the inner image in place of its disk, w
 choice. The control's guest has other data on its disk.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import subprocess
 

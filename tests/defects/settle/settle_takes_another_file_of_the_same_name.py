@@ -4,8 +4,6 @@ That host mounts an old copy of the storage. A move to it is refused, since that
 shared". The settle only looks whether the path exists. In the control it has the same storage.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 
 import subprocess
 from pathlib import Path

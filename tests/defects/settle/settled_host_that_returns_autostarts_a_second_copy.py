@@ -6,8 +6,6 @@ it has an award, no host is asked: it restores the autostart and removes the fil
 starts a second copy. In the control the move was aborted, so there is no award.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: A5
 
 from faults_lab import (
     Bug,

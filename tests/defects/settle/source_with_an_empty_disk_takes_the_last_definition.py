@@ -5,8 +5,6 @@ The source, to which the domain was returned, finds no move file and reports tha
 although it has no definition. In the control the source keeps its disk.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 from faults_lab import (
     Bug,

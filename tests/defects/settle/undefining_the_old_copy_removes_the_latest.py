@@ -5,8 +5,6 @@ and `vm list` says that this has the latest definition. A source without a defin
 and the destination takes that for the winner's report. The control runs no `virsh undefine`.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K1
 
 from faults_lab import (
     Bug,

@@ -5,6 +5,8 @@ NFS checks the owner at each write, so the guest at its destination can no longe
 
 With `control`, the image holds its own data."""
 
+# Slow: it needs libvirt 11.3 in build/backports.
+
 from rounds_lab import CONTROL as IS_CONTROL
 from rounds_lab import use_libvirt_11
 

@@ -81,7 +81,10 @@ std::string why_no_copy(const std::string& bytes, const Path& path) {
 std::string why_no_storage(const std::string& identity, const Path& path) {
   const auto own = storage_identity(path);
   if (own == identity) return "";
-  if (!own) return fmt::format("has no {}, where its disk is", path.string());
+  if (!own) {
+    return fmt::format("has no {}, where its disk is{}", path.string(),
+                       is_local_storage(identity) ? ", and that is not shared" : "");
+  }
   if (is_local_storage(identity))
     return fmt::format("cannot reach its disk, since {} is not shared", path.string());
   return fmt::format("has other storage than its disk's at {}", path.string());

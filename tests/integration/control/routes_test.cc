@@ -53,6 +53,34 @@ TEST_F(DomainsTest, ADrainIsKeptForAsLongAsItsCordon) {
   });
 }
 
+TEST_F(CoordinatorTest, ARepeatedCordonStopsTheRequestsThatItOvertakes) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    api::DrainRequest back;
+    back.add_return_to("r1");
+    for (const bool is_return : {false, true}) {
+      const auto repeat = [&]() -> Task<> { co_await cordon("r1"); };
+      const auto lift = [&]() -> Task<> {
+        if (is_return) {
+          EXPECT_EQ(co_await failure_of(start(back)), Error::kConflict);
+        } else {
+          EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+        }
+      };
+      std::optional<Semaphore::Permit> turn = co_await coordinator().reconciler()->await_turn();
+      TaskGroup requests;
+      requests.start(repeat());
+      for (int i = 0; i < 2; ++i) co_await drain_api().confirmed_list();  // which come after it
+      co_await coordinator().reconciler()->cluster.term.settle_changes();
+      requests.start(lift());
+      co_await drain_api().confirmed_list();
+      turn.reset();
+      co_await requests.join();
+      EXPECT_THAT(coordinator().records().place("r1").holders(), testing::ElementsAre("ada"));
+    }
+  });
+}
+
 TEST_F(CoordinatorTest, NoMoreDrainsAreOpenedThanAHostWouldTake) {
   test([&]() -> Task<> {
     proto::DrainRecord paused;

@@ -19,3 +19,4 @@ An independent review read how the tests of the last rounds, and of what follows
 
 `e2e/test_domain_jobs.py` and `unit/libvirt/job_history_test.cc` cover the subjects of four of those five in CI.
 The review found no such test for `moving_guest_eats_its_hosts_memory.py`, so CI may not notice if QEMU is no longer parked.
+CI does not run `defects/belongings/move_drops_autostart_once.py` either, since that needs libvirt 11.3.

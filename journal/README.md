@@ -121,6 +121,10 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [shut-off-domains.md](shut-off-domains.md) | Moving a definition, as a move without a process |
 | [nova.md](nova.md) | Where Gangway joins Nova |
 | [nova-driver.md](nova-driver.md) | Nova's driver, and what faults on a real cloud found |
+| [belongings.md](belongings.md) | What a domain owns and needs |
+| [nova-gate.md](nova-gate.md) | One gate for Nova's orders, and a repair that cannot act late |
+| [recovery-without-guesses.md](recovery-without-guesses.md) | Recovery without guesses |
+| [restored-store.md](restored-store.md) | A store that may lack decisions makes none |
 
 ## Tests, measurements and reviews
 
@@ -142,6 +146,11 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
 | [check-of-0.2.0.md](check-of-0.2.0.md) | An independent, partial check of 0.2.0's promises, and the bugs that it found |
+| [record-of-protocol-8.md](record-of-protocol-8.md) | The record of protocol 8, against each promise |
+| [review-of-tests-of-protocol-8.md](review-of-tests-of-protocol-8.md) | Are the tests that changed with protocol 8 as strict as before? |
+| [review-of-the-tests-of-cordons.md](review-of-the-tests-of-cordons.md) | Are the changed tests of cordons, rolls and the store as strict as before? |
+| [review-of-the-tests-of-moves.md](review-of-the-tests-of-moves.md) | Review of the changed tests of moves |
+| [review-of-the-tests-of-recovery.md](review-of-the-tests-of-recovery.md) | Review of the tests that changed with the recovery from a lost host |
 | [release-0.2.0.md](release-0.2.0.md) | The long checks of 0.2.0, and those that did not run |
 | [order-of-ci.md](order-of-ci.md) | Why CI runs its stages in turn, and takes over 20 minutes |
 | [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |

@@ -1,7 +1,7 @@
 # A domain that is migrated on just after it has arrived is left with no definition
 Cause: arrival. State: fixed.
 
-**Found by.** An independent tester of the fixes, by reading.
+**Found by.** An independent review of the fixes, by reading.
 **How it showed.** The destination's daemon died as a persistent domain resumed there, and an administrator took the domain on with `virsh migrate --live`, without `--persistent`. The drain ended as safe. The guest ran on, but no host had its definition, so libvirt would forget the domain at its next stop.
 If the daemon dies only after the drain, the same command leaves the definition at that destination.
 **What caused it.** An arrived domain is transient until its daemon defines it. The daemon [does not define one that has been migrated on](arrived-domain-that-is-migrated-on-runs-twice.md), since it takes it to have its definition with it (`has_left` in `agent/domains/reconciler.cc`). The first source undefines its own all the same.

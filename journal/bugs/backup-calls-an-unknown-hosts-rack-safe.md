@@ -1,7 +1,7 @@
 # An accepted backup calls a rack safe in which an unknown host stands
 Cause: safe. State: fixed.
 
-**Found by.** An independent tester of the operator's tools, by reading. A developer then reproduced it.
+**Found by.** An independent review of the operator's tools, by reading. A developer then reproduced it.
 **How it showed.** A host joined after the backup, and was silent when that was accepted. A drain of its rack said "safe to switch off".
 **What caused it.** Only the hosts in the store were asked.
 **The fix.** Each mark has a digest of its store's hosts. `store accept` keeps that of the latest mark, and no place is safe until this store has had the same hosts.

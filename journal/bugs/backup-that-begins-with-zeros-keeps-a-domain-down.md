@@ -1,7 +1,7 @@
 # A pull backup that first copies zeros keeps a domain from being restarted
 Cause: down. State: gone with its feature.
 
-**Found by.** An independent tester of the fixes to restarts.
+**Found by.** An independent review of the fixes to restarts.
 **How it showed.** In a pull backup a busy guest first wrote 2 MiB to unused space of a fully allocated disk. Much later its host lost power, and no other host restarted it.
 **What caused it.** A scratch file is [known by its first data](snapshot-in-a-scratch-files-place-is-passed-over.md), and the search for them gave up after 16 clusters of zeros.
 **The fix.** It reads up to 1,024 clusters, which are usually 64 MiB (`first_data_of`).

@@ -1,7 +1,7 @@
 # A control daemon that loads the records from a damaged member keeps wrong ones
 Cause: store. State: fixed.
 
-**Found by.** An independent tester of the last fixes to the control hosts.
+**Found by.** An independent review of the last fixes to the control hosts.
 **How it showed.** One bit flipped in a key on a follower's disk, and that host's daemons were restarted. As coordinator its control daemon later called a rack safe in which a guest ran.
 **What caused it.** A key that is flipped out of the range is not returned, so no checksum fails. The supervisor replaces the member within seconds, but the daemon never loads again. [A fix for the cap](restart-reads-the-store-past-the-cap.md) had made each daemon load from its own member.
 **The fix.** Each page of a load comes from two members that agree on it (`etcd/witnesses.h`). If one fails, is slow or differs, the next is asked. If only two answer and they differ, the one whose records pass their checksums counts.

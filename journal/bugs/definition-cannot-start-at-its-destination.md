@@ -1,7 +1,7 @@
 # A definition goes to a host without its huge pages or its key
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester.
+**Found by.** An independent review.
 **How it showed.** The drain exited with 0, and `virsh start` failed.
 **What caused it.** Huge pages were read from the running QEMU. A secret only had to exist.
 **The fix.** The needs `pool` and `key`. The second has a short, salted scrypt fingerprint of the secret's value.

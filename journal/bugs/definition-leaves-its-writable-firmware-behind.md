@@ -1,5 +1,5 @@
 # A moved definition leaves its writable firmware behind
-Cause: belongings. State: open.
+Cause: boot. State: open.
 
 **Found by.** An independent review of what follows a domain.
 **How it showed.** A shut-off domain had its UEFI variables in a `<loader readonly="no">` on its own host. The destination had an older file at that path, which it allowed. The drain exited with 0, and the domain booted without its variables.

@@ -1,7 +1,7 @@
 # A destination that loses power boots a moved domain with blank firmware variables
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester of the core and of libvirt's domains.
+**Found by.** An independent review of the core and of libvirt's domains.
 **How it showed.** The power went between the handover and the resume, or within 30 s of a committed drain. The domain was booted there with OVMF's template, and no event said so.
 **What caused it.** A running guest's variables reached the destination's file only when QEMU first ran, and nothing synced that file. A domain's own host is trusted to have them.
 **The fix.** Where each host has a file of its own, the offer carries it, and the destination writes and syncs it before any page crosses. A change since then follows in the pause. The file is kept from the moment that the copy may be the guest.

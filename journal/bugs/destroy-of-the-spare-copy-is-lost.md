@@ -1,7 +1,7 @@
 # `virsh destroy` at the source after the handover succeeds, and the guest runs on
 Cause: meanwhile. State: open.
 
-**Found by.** An independent tester of the core and of libvirt's domains.
+**Found by.** An independent review of the core and of libvirt's domains.
 **How it showed.** With no fault, `virsh destroy` was given at a domain's source between the handover and the end of the move, while `virsh list` still showed it there, paused. It answered "Domain destroyed", and the guest ran on at its destination. A script that then restores or deletes the disk does so under a running guest.
 **What caused it.** libvirt lets a destroy through every job, also the one that [keeps other commands](../../docs/libvirt.md#the-sources-paused-copy) from the spare copy. Gangway takes the end of that copy for a crash, which does the guest no harm.
 **What was tried.** Two ways to make the command fail, both from outside the daemon, under libvirt 9.0.

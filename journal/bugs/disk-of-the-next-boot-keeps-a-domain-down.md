@@ -1,7 +1,7 @@
 # A disk that only the definition has keeps a domain down
 Cause: down. State: fixed.
 
-**Found by.** An independent tester of the last fixes.
+**Found by.** An independent review of the last fixes.
 **How it showed.** A disk was added with `--config`, and was older than its backing file. After a loss of power no host started the domain.
 **What caused it.** [A fix](stale-overlay-is-booted-after-a-commit.md) refuses such a disk unless its host has listed that backing file. The host listed only those of the running domain.
 **The fix.** It lists the definition's too.

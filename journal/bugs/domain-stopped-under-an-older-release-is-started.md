@@ -1,7 +1,7 @@
 # A domain that was stopped under an older release is started again
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** The control hosts had been upgraded, and a host still ran 3253054. A domain was destroyed there. The host rebooted into this release, and started it.
 **What caused it.** That release's hook notes no stop, and its daemon could no longer report one.
 **The fix.** If an earlier release wrote the record, the host also reads libvirt's log of the domain. It gives the domain up if its last run was shut down or destroyed.

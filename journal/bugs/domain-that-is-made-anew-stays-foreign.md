@@ -1,7 +1,7 @@
 # A transient domain that its owner makes anew stays foreign
 Cause: down. State: fixed.
 
-**Found by.** An independent tester of the fixes to restarts.
+**Found by.** An independent review of the fixes to restarts.
 **How it showed.** A transient domain had arrived in a drain. Its owner destroyed it, and at once made it anew with the same UUID and a local disk. After a reboot its own host refused it, and named `guests.allow`.
 **What caused it.** [`UUID.foreign`](hostile-transient-domain-becomes-native.md) went only if a list showed the domain inactive.
 **The fix.** It also goes when the domain is taken up and libvirt's hook has seen a start that was no move's (`DomainReconciler::note`).

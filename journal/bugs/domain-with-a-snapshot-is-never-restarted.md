@@ -1,7 +1,7 @@
 # A domain that has a snapshot is never restarted on another host
 Cause: down. State: fixed.
 
-**Found by.** An independent tester of the core and of libvirt's domains.
+**Found by.** An independent review of the core and of libvirt's domains.
 **How it showed.** A host lost power. Its domain had one forgotten `virsh snapshot-create-as`, and stayed down, even after `gangway vm reboot`. So did one with `cache='unsafe'`.
 **What caused it.** Each obstacle to a move also counted against a restart.
 **The fix.** A host marks these two as obstacles to moves alone, unless the domain has another as well. A domain with `cache='unsafe'` is restarted like any other: the writes that its host had cached are lost wherever it starts.

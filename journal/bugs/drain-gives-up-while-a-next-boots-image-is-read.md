@@ -1,5 +1,5 @@
 # A drain gives up while an image of the next boot is read
-Cause: belongings. State: open.
+Cause: stalls. State: open.
 
 **Found by.** An independent review of what follows a domain.
 **How it showed.** Both hosts had a true copy of a running domain's next medium. With 40 GiB the drain gave up after 2 minutes, and said only that the source had not started its move. With 24 GiB it aborted four moves, and then gave up.

@@ -1,7 +1,7 @@
 # The dry run says that a domain which has left was never taken up
 Cause: answers. State: gone with its feature.
 
-**Found by.** An independent tester of [the comparison of whole base images](dry-run-misses-a-difference-outside-the-sample.md), which caused it.
+**Found by.** An independent review of [the comparison of whole base images](dry-run-misses-a-difference-outside-the-sample.md), which caused it.
 **How it showed.** A domain was removed while the dry run waited for another's base image to be read. The dry run exited with 3, and said that the host ran a domain "which has not been taken up".
 **What caused it.** libvirt's list of domains was from before that wait of up to 10 s, and was compared with the ledger after it.
 **The fix.** The obstacles are worked out as soon as the hosts have answered, before the plan is made.

@@ -1,7 +1,7 @@
 # The dry run plans a move for a guest that cannot be started
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** A lost domain's disk was missing. The doctor and the dry run exited with 0. The drain waited 2 minutes, and left it behind.
 **What caused it.** Such a guest used to become `failed`, which the dry run names. Since an earlier fix it stays `stopped`.
 **The fix.** The dry run refuses a guest whose restart has failed, or waits for something, and gives that reason.

@@ -1,7 +1,7 @@
 # Starts that fail reset the timer of `GangwayGuestsDown`
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the clients suspected it, and a developer showed it.
+**Found by.** An independent review of the clients suspected it, and a developer showed it.
 **How it showed.** In a test of the rules, a guest that went back and forth between `stopped` and `booting` never fired the alert.
 **What caused it.** The alert needs its condition at every evaluation for 2 minutes. One scrape that saw `booting` reset it, and one that saw `stopped` reset `GangwayGuestsSlowToStart`.
 **What was tried.** At first the rule remembered a stopped guest for 90 s. Starts that took longer to fail still reset it, and different guests could fire it together.

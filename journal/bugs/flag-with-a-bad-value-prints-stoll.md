@@ -1,7 +1,7 @@
 # A flag with a bad value prints "stoll"
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 **How it showed.** `gangway group set web --separate-hosts=maybe` printed "stoll" and exited with 1. So did `vm label` with `--isolated=maybe`.
 **What caused it.** CLI11 gives a value that it does not know to `std::stoll`, and lets the exception pass.
 **The fix.** The value of every flag is checked first. A bad one is named, and the status is 2.

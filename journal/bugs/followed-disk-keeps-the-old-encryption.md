@@ -1,7 +1,7 @@
 # A definition that follows a snapshot keeps the old image's encryption
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester of the fixes for domains.
+**Found by.** An independent review of the fixes for domains.
 **How it showed.** A domain with a LUKS disk got a snapshot as it arrived, and could not be started again.
 **What caused it.** [The fix that follows such a snapshot](snapshot-of-an-arrived-domain-is-forgotten.md) replaced the disk's `<source>`, but not the `<encryption>` and `<auth>` beside it.
 **The fix.** It takes those from the running disk too.

@@ -1,7 +1,7 @@
 # With several revocation lists and a full disk, etcd misses a revocation
 Cause: hostile. State: fixed.
 
-**Found by.** An independent tester of the fixes.
+**Found by.** An independent review of the fixes.
 **How it showed.** While `tls.revoked` had two lists, a control host's disk was full. A certificate that was then revoked could still write to that member. The supervisor logged an error every 10 s.
 **What caused it.** etcd reads only one list, so it is given a merged copy, and a new copy needs a free block. Before that fix it saw revocations in the first list even then, and never those in the second.
 **The fix.** The merged list is a file in memory, which etcd inherits as a descriptor. `store/revoked.pem` is always a link: to that descriptor while there are several lists, and to the list itself while there is one. So no revocation writes to the disk.

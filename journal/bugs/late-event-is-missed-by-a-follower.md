@@ -1,7 +1,7 @@
 # An event that is written late is missed by a follower
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the clients and the operator's tools.
+**Found by.** An independent review of the clients and the operator's tools.
 **How it showed.** The write of a `down` event was held up for over 3 s. It then appeared among events that had been listed, where `after=LAST` never finds it.
 **What caused it.** An event [counted as being written](follower-misses-events.md) only until the coordinator gave up waiting. Nothing voided its write.
 **The fix.** Each write with an event expects the fence, as an administrator's changes do. If one got no answer, a list of events first raises the fence. An event that is written on its own is repeated, under a new number, until it is in the store.

@@ -1,7 +1,7 @@
 # A pause that is told after its drain has ended is missing from the totals
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the fixes to the store's members.
+**Found by.** An independent review of the fixes to the store's members.
 **How it showed.** A source's daemon died in a pause, and stayed away until the drain was cancelled. The report then listed a pause of 7.8 s, but its totals had none.
 **What caused it.** A finished drain's totals are stored once. Its list is read from the moves' records.
 **The fix.** The figures of pauses and slowdown are worked out from those records for each answer, by the function that an open drain uses (`add_pauses` in `report.cc`). The longest pause and the counts never fall below what was stored.

@@ -1,7 +1,7 @@
 # An export that has outlasted `--timeout` is not tried again
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the clients suspected it, and a developer showed it.
+**Found by.** An independent review of the clients suspected it, and a developer showed it.
 **How it showed.** An export that had run for longer than `--timeout` ended at its first broken connection, with "no coordinator answered".
 **What caused it.** The time in which the reply arrived counted as time without an answer.
 **The fix.** The timeout starts again when a reply first breaks off. It does so only once, so that a reply which always breaks off cannot hold the command for ever.

@@ -1,7 +1,7 @@
 # The mark of a store that was given up outranks those of the real one
 Cause: safe. State: fixed.
 
-**Found by.** An independent tester of the fixes to the store.
+**Found by.** An independent review of the fixes to the store.
 **How it showed.** One host followed an accepted backup, and was switched off. The real store was put back, got another host, and was lost. At the next acceptance that host was unknown and silent, and its rack was called safe.
 **What caused it.** [A fix](mark-of-an-earlier-loss-ends-the-wait.md) ordered marks by their count of losses. But history can fork, so the mark that counts more may be the older one.
 **The fix.** A mark with another count is no longer ignored, and does not end a wait that stands. If it names hosts that neither the leading mark nor this store has, Gangway cannot tell which are missing, and waits for the administrator.

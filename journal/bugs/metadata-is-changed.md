@@ -1,7 +1,7 @@
 # Gangway changes a domain's metadata
 Cause: meanwhile. State: fixed.
 
-**Found by.** An independent review of `67402373`, and an independent tester.
+**Found by.** An independent review of `67402373`, and a later one.
 **How it showed.** A move dropped the spaces between its elements. `vm label` erased labels that only the definition had.
 **What caused it.** The parser kept white space only where it stood alone. The label was made from the live XML, and written to both.
 **The fix.** All white space in the metadata is kept, and each XML is labelled by itself.

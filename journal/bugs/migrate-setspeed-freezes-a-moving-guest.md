@@ -1,5 +1,5 @@
 # `virsh migrate-setspeed` freezes a moving guest for 20 s
-Cause: watch. State: open.
+Cause: paused. State: open.
 
 **Found by.** An independent review of the last rounds.
 **How it showed.** With QEMU 7.2, that command came in the last rounds. The guest stood still for 20 s, with a limit of 3 s. The drain's summary gave 426 ms as its longest pause. QEMU 10 was not affected.

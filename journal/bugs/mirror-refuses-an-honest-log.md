@@ -1,7 +1,7 @@
 # A mirror with room refuses an honest log
 Cause: stalls. State: fixed.
 
-**Found by.** An independent tester of the fixes to the cap and the hosts' shares.
+**Found by.** An independent review of the fixes to the cap and the hosts' shares.
 **How it showed.** With no fault, the move of a guest that wrote much stalled for good, with 260 MB free on its mirror. And once a large guest had arrived and been deleted, the next guest was aborted 8 times and left behind.
 **What caused it.** The first fix for [a host that fills its neighbours' vaults](host-fills-its-neighbours-vaults.md), which was never released. It let a writer put twice the memory of the guests that it had now, or else half of the free space.
 But a log also keeps every page that was written again, and the pages of guests that have gone. The coordinator did not know that rule, and went on choosing the same host.

@@ -1,5 +1,5 @@
 # A disk of the next boot that its own host serves is left behind
-Cause: belongings. State: open.
+Cause: boot. State: open.
 
 **Found by.** An independent review of what follows a domain.
 **How it showed.** A running domain had a writable NBD disk on 127.0.0.1, only for its next boot. The drain exited with 0, and the domain then booted from the disk that its destination serves.

@@ -1,5 +1,5 @@
 # A read-only volume of the next boot is taken from another pool
-Cause: belongings. State: open.
+Cause: boot. State: open.
 
 **Found by.** An independent review of what follows a domain.
 **How it showed.** Two hosts had pools of one name in different directories, whose volumes differed. A running domain had that volume only for its next boot. The drain exited with 0, and the domain then booted from the wrong disk.

@@ -1,7 +1,7 @@
 # A host with an old disk boots its domain in spite of its own mark
 Cause: boot. State: gone with its feature.
 
-**Found by.** An independent tester of the core and of libvirt's domains.
+**Found by.** An independent review of the core and of libvirt's domains.
 **How it showed.** A domain got an overlay that its host could not publish. The host came back with an older system disk, booted the base image, and removed the mark.
 **What caused it.** Only a published change [is counted](old-disk-boots-an-old-definition.md), and a host's own definition was started with no check.
 **The fix.** If there is a mark, and its own definition still has the store's disks, the host looks for overlays and commits as any other would. The domain then stays down, and the file is named.

@@ -1,7 +1,7 @@
 # A host that returns with a much older disk refuses its own domain
 Cause: down. State: gone with its feature.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** A domain was shut down and started again. Its host later came back with its system disk as it had been before that. It took the old definition for another domain's, cleared its autostart, and did not boot the guest. `gangway vm reboot` started it elsewhere.
 **What caused it.** Each start by hand begins a new life, with a new record. The host's note is of another life than the record, and lives have no order.
 **What was tried.** The record and the note said when their life began. If the record's was later, and no backup had been accepted since, the host booted the store's definition. That worked, and was undone.

@@ -1,7 +1,7 @@
 # A guest that was stopped and continued in its move is suspended if libvirtd fails
 Cause: paused. State: fixed.
 
-**Found by.** An independent tester of the last fixes for domains.
+**Found by.** An independent review of the last fixes for domains.
 **How it showed.** `stop` and `cont` were given through QEMU's monitor in the last rounds, and libvirtd then died. Gangway suspended the running guest.
 **What caused it.** QEMU's event of the stop counted for the rest of the attempt.
 **The fix.** A stop counts no more once the guest has been seen to run.

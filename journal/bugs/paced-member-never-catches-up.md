@@ -1,7 +1,7 @@
 # A member of the store that is slowed under the cap never catches up
 Cause: store. State: fixed.
 
-**Found by.** An independent tester of the fixes to the store and the commands.
+**Found by.** An independent review of the fixes to the store and the commands.
 
 **How it showed.** A control host in a rack with a cap of 9 Mbps rebooted, or was cut off. Minutes later its member still had no vote, though it had been sent tens of megabytes for a store of 1.5 to 3 MB. So the store had no member to spare.
 

@@ -1,7 +1,7 @@
 # A host that has been set up anew boots an old definition
 Cause: boot. State: gone with its feature.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 **How it showed.** A domain got another file while its host's daemon was down. The host lost power, and the domain rightly waited for it. It came back with an empty system disk, and booted the store's definition, on the file that the domain had left.
 **What caused it.** A domain's own host was always allowed to start it, even if it knew no more than the others.
 **The fix.** If the store's definition may be outdated, and that host has neither a definition nor a note of the domain, the domain waits for `gangway vm reboot`.

@@ -1,7 +1,7 @@
 # A repeated acceptance goes by an older mark
 Cause: doubled. State: fixed.
 
-**Found by.** An independent tester of the fixes for old orders.
+**Found by.** An independent review of the fixes for old orders.
 **How it showed.** A host had been off since before another was added. A backup was accepted, and again when that host returned. A guest that had waited for the silent added host
 was started a second time. If the added host was up, no place was ever called safe again.
 **What caused it.** Each acceptance took the lost store's hosts from the latest mark of those that disputed the store then. The earlier mark was not consulted for guests, and was erased once all hosts were back.

@@ -1,7 +1,7 @@
 # A replaced control host hides its successor's rack
 Cause: safe. State: fixed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** control-3 was replaced by a machine in another rack, and the old machine was switched on again. Two racks with two of the three members were then both called safe, and switching them off stopped the store.
 **What caused it.** The old control daemon kept writing its own rack into the settings of that name, and the coordinator believed any such record.
 **The fix.** The record says at which address its writer has its member. If the coordinator has that member elsewhere, it may stand in any rack.

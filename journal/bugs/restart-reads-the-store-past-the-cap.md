@@ -1,7 +1,7 @@
 # A control host that restarts reads the whole store past its rack's cap
 Cause: cap. State: fixed.
 
-**Found by.** An independent tester of the fixes to the store and the commands.
+**Found by.** An independent review of the fixes to the store and the commands.
 
 **How it showed.** The daemons of a control host in a rack were restarted, with a healthy store of 800 guests. That host took 1.5 to 2.2 times a cap of 9 Mbps in one second.
 

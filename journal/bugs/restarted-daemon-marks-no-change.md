@@ -1,7 +1,7 @@
 # A daemon that is restarted while its host is cut off marks no change
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester of the fixes for domains.
+**Found by.** An independent review of the fixes for domains.
 **How it showed.** A host was cut off, and its daemon was restarted. A disk was attached, and the power failed. After `confirm-off` the domain was booted elsewhere without that disk.
 **What caused it.** The daemon watched libvirt only once it had registered, and compared a domain only with what it had published itself.
 **The fix.** It keeps the guard and the marks from its start. For a domain that it has not published, it compares with the stamp beside the note.

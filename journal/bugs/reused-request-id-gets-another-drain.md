@@ -1,7 +1,7 @@
 # A request's id that is used again gets the answer of another drain
 Cause: answers. State: fixed.
 
-**Found by.** An independent tester of the last fixes.
+**Found by.** An independent review of the last fixes.
 **How it showed.** By reading: an id that had joined a drain, and was sent again for other places, was answered with the first drain.
 **What caused it.** [The lookup](repeated-request-that-joined-reports-nothing.md) did not compare the places.
 **The fix.** Such a request gets 409.

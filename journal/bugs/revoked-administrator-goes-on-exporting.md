@@ -1,7 +1,7 @@
 # A revoked administrator's export goes on
 Cause: hostile. State: fixed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** An export of a guest's memory that was open at the revocation ran to its end.
 **What caused it.** The certificate was checked once for each request.
 **The fix.** It is checked before each part of a long reply.

@@ -1,7 +1,7 @@
 # Looking for deleted overlays hangs a drain, and forgets overlays that are kept
 Cause: down. State: fixed.
 
-**Found by.** An independent tester of the last fixes for domains.
+**Found by.** An independent review of the last fixes for domains.
 **How it showed.** An earlier overlay was on a file server that now hung, and the next commit stopped the domain's drain. An overlay that had been moved, or that of a third disk beside two with 32 each, kept a domain from being restarted.
 **What caused it.** [The first fix for a crowded list](deleted-overlays-crowd-the-list.md) looked at each earlier overlay at every commit, and listed the disks one after another.
 **The fix.** No overlay is looked at twice, and the disks take turns in the list.

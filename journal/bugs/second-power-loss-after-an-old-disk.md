@@ -1,7 +1,7 @@
 # A second loss of power, while a host boots a domain after an old disk, keeps that domain down
 Cause: down. State: fixed.
 
-**Found by.** An independent tester of the last fixes.
+**Found by.** An independent review of the last fixes.
 **How it showed.** The domain was transient and had a local disk. Its host then refused it, as if another host had written its definition.
 **What caused it.** [The fix for old disks](old-disk-boots-an-old-definition.md) writes a note before the start, which lacks that the domain is this host's own. [The note after it](domain-is-no-longer-native-after-an-old-disk.md) has that.
 **The fix.** The first note keeps that, if this host wrote the store's definition. The next boot believes it only if the guest has run nowhere since.

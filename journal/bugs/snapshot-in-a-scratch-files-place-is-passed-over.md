@@ -1,7 +1,7 @@
 # A snapshot that takes a scratch file's name and inode is passed over
 Cause: boot. State: fixed.
 
-**Found by.** An independent tester of the last fixes for domains.
+**Found by.** An independent review of the last fixes for domains.
 **How it showed.** After a pull backup, a snapshot reused the scratch file, while the daemon was stalled. The host lost power, and another booted the base image, without confirmed writes.
 **What caused it.** [The list of idle overlays](idle-overlay-keeps-a-domain-down.md) knew a scratch file by its name and inode alone, however much was written to it.
 **The fix.** A scratch file is also known by its first cluster of data, which a backup writes only once (`word_for_scratch_file`). One that has no data yet is passed over only until it is written to. So is one that was written over 5 s after its disk.

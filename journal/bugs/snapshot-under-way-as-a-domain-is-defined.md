@@ -1,7 +1,7 @@
 # A snapshot that is under way as an arrived domain is defined is forgotten at its next boot
 Cause: boot. State: gone with its feature.
 
-**Found by.** An independent tester of the core and of libvirt's domains.
+**Found by.** An independent review of the core and of libvirt's domains.
 **How it showed.** With no fault, an external snapshot was begun as soon as a domain ran at its destination. For 1 of 16 domains the definition named the base image afterwards. With the order forced, the next boot lacked 35 to 43 confirmed writes.
 **What caused it.** [An earlier fix](snapshot-of-an-arrived-domain-is-forgotten.md) defined the domain, and looked at its running disks once more. But a snapshot chooses the definition that it will change as it begins, and moves the running disks only as it ends. Neither call waits for it.
 **The fix.** The definition is finished only by a look that follows both its writing and the end of any snapshot, which libvirt's status file shows (`catch_up` in `kept.cc`). A snapshot that begins later is libvirt's to record.

@@ -1,7 +1,7 @@
 # After a loss of the store, a spare copy takes its guest's record
 Cause: store. State: gone with its feature.
 
-**Found by.** An independent tester of the last fixes.
+**Found by.** An independent review of the last fixes.
 **How it showed.** A move committed while its source's daemon was dead, and an empty store was then accepted. The source opened its copy's latch, as it does without a record, and was restarted with an emptied `run_dir`. It took that copy up before the destination had reported the guest. The copy stayed paused, and was listed as `found`. `virsh resume` of it ran the guest twice.
 **What caused it.** Neither the new store nor the source knows any more whether that move was handed over.
 **What was tried.** Destroying such a copy, as before. That [killed a guest that had never left](new-store-gets-a-held-domain-destroyed.md), which is worse. The log asks the administrator to find out, and `virsh destroy` of the copy puts it right.

@@ -1,7 +1,7 @@
 # A destination's next daemon resumes a domain that others have resumed and suspended
 Cause: meanwhile. State: fixed.
 
-**Found by.** An independent tester of the fixes for a daemon's death in a domain's handover.
+**Found by.** An independent review of the fixes for a daemon's death in a domain's handover.
 **How it showed.** The destination's daemon died just after Finish. An administrator resumed the domain, and it was later suspended on purpose. The next daemon resumed it.
 **What caused it.** The hold was still there, and libvirt gives the pause after Finish the same reason as a user's.
 **The first fix.** After Finish the daemon noted how long QEMU's processors had run, and resumed the domain unless they had run for 10 ms more. That still lost a suspension after a shorter run, or after a death during Finish.

@@ -1,7 +1,7 @@
 # Two control hosts that are replaced at other addresses never join the store
 Cause: store. State: fixed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 **How it showed.** Of five, each successor waited for the other. Of three, `--abandon` never started the store, although the survivor's disk was whole.
 **What caused it.** A supervisor refused any member at an address that `store.members` lacks, [except its own](member-with-a-new-address-never-joins.md). And an empty etcd can take only a seat that has its address, which only a majority can change.
 **The fix.** A member at another address is known by its name. A supervisor rejoins beside it only if all that serve have the same new address for that name, and are a majority without it. So one with an old `store.members` still changes nothing, and the store never needs an old machine that still votes.

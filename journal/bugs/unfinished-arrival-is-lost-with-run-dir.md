@@ -1,7 +1,7 @@
 # A domain is lost if its destination forgets how far it had arrived
 Cause: arrival. State: fixed.
 
-**Found by.** An independent tester of the fixes for a daemon's death in a domain's handover.
+**Found by.** An independent review of the fixes for a daemon's death in a domain's handover.
 **How it showed.** The destination's daemon died between the handover and Finish, so libvirt ended the copy there, and `run_dir` was emptied. The source's intact copy was destroyed and undefined, no host had the domain, and the drain exited with 0.
 While mending it, a developer found that a domain which had just been resumed stayed transient after the same two faults, while its source undefined it.
 **What caused it.** Without a note of the arrival, the destination reported that the domain had run, and that its user had stopped it.

@@ -1,4 +1,4 @@
-"""Seeds of the simulator that break a promise. See journal/release-0.2.0.md."""
+"""Seeds of the simulator that once broke a promise. See journal/release-0.2.0.md."""
 
 import subprocess
 
@@ -6,8 +6,7 @@ import pytest
 from harness import BIN
 
 
-@pytest.mark.known_issue
-@pytest.mark.xfail(reason="a known issue")
+@pytest.mark.long
 @pytest.mark.parametrize(
     "options",
     [

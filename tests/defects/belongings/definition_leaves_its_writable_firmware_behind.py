@@ -7,7 +7,7 @@ the variables are an <nvram> in the same directory, and the definition stays.
 """
 
 # Open: a moved definition leaves the variables in its writable loader behind
-# Breaks: N4
+# Breaks: K1
 # Slow: it takes a lab of its own for one kind of firmware
 
 from pathlib import Path

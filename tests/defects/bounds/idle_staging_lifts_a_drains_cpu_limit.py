@@ -5,8 +5,7 @@ loose average, has replaced the drain's strict one, since its number is a little
 control: there is no staging. It needs four idle cores.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
+# Slow: it needs four idle cores.
 
 import os
 import time

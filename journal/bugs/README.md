@@ -333,6 +333,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
+- **Open:** [Staged pages stay shared after their tenant is isolated](staged-pages-stay-shared-after-isolation.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
@@ -547,6 +548,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A drain hangs, or a daemon crashes (`stalls`)
 
 - **Open:** [A drain gives up while an image of the next boot is read](drain-gives-up-while-a-next-boots-image-is-read.md)
+- **Open:** [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
+- **Open:** [Repeats of a staging grow a daemon without bound](repeated-staging-outgrows-daemon-memory.md)
+- **Partly fixed:** [A lock that a move leaves hangs libvirtd on NFS 3](held-lock-hangs-the-destinations-libvirtd-on-nfs3.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A checkpoint that libvirt refuses keeps a move open](refused-checkpoint-keeps-a-move-open.md)
 - [A command waits for minutes on a coordinator that is stopped](command-waits-for-a-stopped-coordinator.md)
@@ -586,7 +590,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [A late hook names a host that the guest has left](late-hook-names-a-host-that-the-guest-has-left.md)
 - **Open:** [A return takes a guest from its home once a record has been dropped](return-takes-a-guest-from-home-once-a-record-is-dropped.md)
+- **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
+- **Open:** [`stage` exits with 0 although a guest's pages were erased](stage-exits-0-although-a-guests-pages-were-erased.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)

@@ -1,0 +1,7 @@
+# The advised `vm settle` gives a guest old UEFI variables
+Cause: boot. State: open.
+
+**Found by.** An independent review of `vm settle` and of the recovery from a lost host or store.
+**How it showed.** A destination with `replace-definitions` had a definition that `virsh migrate` had left. The source was lost in the pause. The command from `vm list` exited with 0, with no warning. The guest booted without its variables, and with its former size of memory.
+**What caused it.** `settle_definition()` takes any definition on the keeper for one that the administrator has just made. So it neither calls `require_state()` nor uses the move's definition. `advice_to_settle()` drops its warning for the same reason.
+**The test.** `tests/defects/settle/advised_settle_gives_old_uefi_variables.py`

@@ -235,3 +235,17 @@ One failure came from the method. A daemon cannot begin to track the writes of a
 
 `test_a_new_store_ends_no_copy_until_the_administrator_has_settled_the_move` failed once, on a quiet machine. It gave `vm settle` as soon as the source followed the new store.
 The destination's rack had only just got a leader, so the command was rightly refused. The test now waits until every host is live, and has checked in.
+
+## A tracer that starved the daemon's loop
+
+`test_all_domains_move_although_storage_is_slow_and_other_hosts_hang` had one abort in a full run: a destination was silent for 2 s. Its trace shows no access to the slow storage on the loop's thread.
+The test delays calls with `strace`, which stops every thread twice in every system call. At each stop the tracer and then the thread wait for a core.
+
+We ran the test on two cores beside 24 busy loops, and sampled how long the loop stayed away from `epoll_wait`:
+
+| tracer and loop | longest turns | median pause |
+|---|---|---|
+| at the usual priority | 1.1, 1.2 and 1.8 s | 3.9 s |
+| at nice -20 | 0.1 s | 3.1 s, as on idle cores |
+
+The abort itself did not recur in those runs. The test keeps its delays and still allows no abort, and a slow access on the loop would block that as before.

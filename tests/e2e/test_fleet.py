@@ -25,7 +25,12 @@ def start_tiny(lab, count, hosts):
 
 @contextlib.contextmanager
 def traced(pid, log, *options):
-    tracer = subprocess.Popen(["strace", "-fqqx", "-o", log, *options, "-p", str(pid)])
+    """strace stops a daemon twice in each of its system calls, also in those that it leaves alone.
+    If it or the daemon's loop then had to wait for a core, one turn of that could take seconds."""
+    os.sched_setscheduler(pid, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+    os.setpriority(os.PRIO_PROCESS, pid, -20)
+    line = ["nice", "-n-20", "strace", "-fqqx", "-o", log, *options, "-p", str(pid)]
+    tracer = subprocess.Popen(line, start_new_session=True)
     try:
         wait_for(lambda: f"TracerPid:\t{tracer.pid}\n" in Path(f"/proc/{pid}/status").read_text())
         yield

@@ -6,7 +6,7 @@ guest, or its writes fail. A short cut from the store widens that moment.
 
 import time
 
-from machines import A, ADDRESS, B, CONTROL, need, run, say
+from machines import A, B, CONTROL, OUTSIDE, need, run, say
 
 
 def case(fleet, name="crm", source=A, destination=B):
@@ -20,7 +20,7 @@ def case(fleet, name="crm", source=A, destination=B):
         nft 'add table ip cut; add chain ip cut out {{ type filter hook output priority 0; }}'
         python3 -c 'import glob, time, ctypes; nft = ctypes.CDLL("libnftables.so.1"); nft.nft_ctx_new.restype = ctypes.c_void_p; context = ctypes.c_void_p(nft.nft_ctx_new(0))
 while not glob.glob("/run/libvirt/gangway/*/hold"): time.sleep(0.005)
-nft.nft_run_cmd_from_buffer(context, b"add rule ip cut out ip daddr {ADDRESS[CONTROL]} tcp dport 7420 drop")'
+nft.nft_run_cmd_from_buffer(context, b"add rule ip cut out ip daddr {OUTSIDE} tcp dport 7420 drop")'
         while ls -l /proc/$(cat /run/libvirt/qemu/{name}.pid)/fd | grep -q '^lr.*pipe:'; do sleep 0.1; done  # QEMU still loads
         virsh domstate --reason {name} >/root/state
         kill -KILL $(cat /run/libvirt/qemu/{name}.pid); sleep 1; nft delete table ip cut\nEND

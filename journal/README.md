@@ -71,6 +71,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [headroom.md](headroom.md) | Headroom, vCPUs and separate racks |
 | [roll.md](roll.md) | Rolls, chosen moves and lost guests |
 | [cordon-holders.md](cordon-holders.md) | Who may lift a cordon |
+| [evidence-that-maintenance-is-over.md](evidence-that-maintenance-is-over.md) | What ends the hold of a rack, and lets a host be forgotten |
 | [staging-control.md](staging-control.md) | A staging's record, its adoption by a drain, and rolls |
 
 ## The ledger, the store and the vault

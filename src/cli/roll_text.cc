@@ -61,6 +61,8 @@ std::string what_next(const Roll& roll) {
       roll.cause() == Roll::WINDOW ? "Repeat the command in the next window"
       : roll.cause() == Roll::COMMAND
           ? "Repeat `gangway roll` to run it again, or add `--ran RACK` if its work is done"
+      : roll.cause() == Roll::HOSTS
+          ? "Repeat the command to wait again, with `--no-reboot PLACE` if that is not to go down"
           : "Remove the cause, and repeat the command";
   return fmt::format("{}STOPPED at {}. {}.\n", text, roll.stopped_because(), advice);
 }

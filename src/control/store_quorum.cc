@@ -39,6 +39,20 @@ std::string plain_spelling(std::string_view name) {
   return plain;
 }
 
+// Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
+// "r01".
+bool may_be_one_rack(std::string_view one, std::string_view other) {
+  const auto split = [](const std::string& name) {
+    const size_t number = std::min(name.find_first_of("123456789"), name.size());
+    return std::pair(name.substr(0, number), name.substr(number));
+  };
+  const auto [word, rest] = split(plain_spelling(one));
+  const auto [other_word, other_rest] = split(plain_spelling(other));
+  if (rest != other_rest) return false;
+  return rest.empty() ? word == other_word
+                      : word.starts_with(other_word) || other_word.starts_with(word);
+}
+
 struct Pings {
   Names answered;
   size_t open = 0;
@@ -98,7 +112,7 @@ bool StoreQuorum::is_in(const Places& places, const std::string& name,
   const proto::ControlSettings& control = value_at(records_.settings.all(), name).record;
   const auto may_be_meant = [&](const std::string& rack) {
     return !control.rack().empty() && records_.hosts_in(control.rack()).empty() &&
-           plain_spelling(rack) == plain_spelling(control.rack());
+           may_be_one_rack(rack, control.rack());
   };
   return places.racks.contains(control.rack()) || std::ranges::any_of(places.racks, may_be_meant) ||
          std::ranges::any_of(places.hosts, [&](const std::string& host) {

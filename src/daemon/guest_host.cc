@@ -95,7 +95,10 @@ Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
         "{} is moving, or may run on another host; start gangwayd, let it settle, and try again",
         files.all().begin()->second.guest().name());
   }
-  fmt::print("{0} has no unsettled move. Now run `gangway host forget {0}`.\n", config.name);
+  fmt::print(
+      "{0} has no unsettled move. If it runs no domain, stop its daemon and run `gangway host "
+      "forget {0} --has-left`.\n",
+      config.name);
 }
 
 }  // namespace gangway::daemon

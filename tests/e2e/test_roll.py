@@ -111,7 +111,8 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
     attempt("false", status=1)
     text = attempt("false", "true", "--ran", "r02", "--reboots", "--host-timeout", "1s", status=1)
     assert "has not rebooted" in text
-    attempt("false", status=0)
+    assert "has not rebooted" in attempt("false", "true", "--host-timeout", "1s", status=1)
+    attempt("false", "true", "--no-reboot", "r02", status=0)
     assert noted(lab, "ran") == ["r01", "r01", "r02"] and boots(lab, "web") == 1
     assert [each["state"] for each in ask(lab, "rolls", "list")] == ["DONE"]
 
@@ -143,7 +144,29 @@ def test_an_open_roll_refuses_a_cap_that_it_does_not_keep_and_an_early_uncordon(
         wait_for(lambda: latest(lab)["racks"][0]["step"] == "BOOTING")
         assert "may be switching r01 off" in lab.gangway("uncordon", "r01", status=1).stderr
         lab.gangway("rolls", "cancel")
+        assert "--ended" in lab.gangway("uncordon", "r01", status=1).stderr
+        lab.gangway("rolls", "cancel", "--ended")
         lab.gangway("uncordon", "r01")
+
+
+def test_a_rack_is_held_until_every_process_of_its_command_has_ended(lab):
+    Fleet(lab, hosts=(1, 1))
+    go = lab.folder / "go"
+    # Like ssh, it closes all that it has inherited. It also leaves its session and its parent.
+    (daemon := lab.folder / "daemon").write_text(
+        "import subprocess as s\n"
+        f"s.Popen('until [ -e {go} ]; do sleep 0.1; done', shell=True, start_new_session=True,"
+        " stdout=s.DEVNULL, stderr=s.DEVNULL)\n"
+    )
+    try:
+        for rack, status in (("r01", 0), ("r02", 7)):
+            words = [rack, "--run", f"python3 {daemon}; exit {status}", "--host-timeout", "1s"]
+            assert "has left a process in the background" in roll(lab, *words, status=1)
+            assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
+    finally:
+        go.touch()
+    assert "failed with status 7" in roll(lab, *words[:3], "--rerun", "r02", status=1)
+    lab.gangway("uncordon", "r02")
 
 
 def test_a_client_that_was_stopped_asks_again_whether_the_rack_is_safe(lab):

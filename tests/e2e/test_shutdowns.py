@@ -1,6 +1,7 @@
 """A group may have its domains shut down if they cannot move. Nothing else is ever shut down."""
 
 import libvirt_qemu
+import pytest
 from domains import Fleet, disk, xml
 from harness import needs_root, wait_for
 from virt import Copy
@@ -96,3 +97,27 @@ def test_the_dry_run_knows_that_a_transient_domain_is_spared(lab):
     fleet = Fleet(lab)
     start_obedient(lab, fleet).undefine()
     fleet.drain("r01", "--dry-run", status=3)
+
+
+@pytest.mark.long
+def test_a_domain_is_spared_while_a_host_that_is_closed_for_now_could_run_it(lab):
+    fleet = Fleet(lab, hosts=(1, 1, 1))
+    cache = fleet.start(HOST, "cache")
+    fleet.wait_until_listed({"cache": HOST})
+    monitor(cache, "log trace:qemu_system_powerdown_request")
+    lab.gangway("vm", "label", "cache", "--group", "spare")
+    lab.gangway("group", "set", "spare", "--shut-down")
+    fleet.connection("r02-h01").defineXML(xml("cache"))  # so that host refuses it
+    assert "asked to shut down" not in fleet.drain("r01", "--to", "r02", "--dry-run", status=3)
+    lab.gangway("cordon", "r03")
+    assert "asked to shut down" not in fleet.drain("r01", "--dry-run", status=3)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: pressed(lab) or drain.poll() is not None)
+    assert not pressed(lab) and drain.returncode == 3
+
+    fleet.connection("r03-h01").defineXML(xml("cache"))
+    assert "asked to shut down: cache" in fleet.drain("r01", "--dry-run")
+    drain = lab.start_drain("r01")
+    wait_for(lambda: pressed(lab))
+    cache.destroy()
+    assert drain.wait(120) == 0

@@ -226,3 +226,54 @@ def test_a_control_host_refuses_the_upgrade_in_a_move_which_the_others_finish(la
     fleet.wait_until_live()
     assert fleet.wait_until_at_rest("db", copy) == host != HOME
     wait_for(lambda: not [log for log in lab.layout.disks.glob("*/vault/*.log")])
+
+
+def test_cordons_drains_and_open_rolls_go_on_after_the_upgrade(lab, old):
+    if protocol_of(old) < 7:
+        pytest.skip("that release has no rolls")
+    fleet, pause = Fleet(lab, hosts=(1,) * 6), ("--max-pause", "60s")
+    homes = {f"vm{n}": f"r0{n}-h01" for n in range(1, 6)}
+    began, go = hold_moves_from(fleet, homes["vm5"])
+    for name, host in homes.items():
+        fleet.start(host, name)
+    fleet.wait_until_listed(homes)
+    old("cordon", *(f"r0{n}" for n in range(1, 6)))  # so that all go to r06
+    roll = lambda rack, run: ("roll", rack, "--run", run, "--return", *pause)
+    old("drain", "r01", *pause)
+    old(*roll("r02", "false"), status=1)
+    old(*roll("r03", "true"), "--reboots", "--host-timeout", "1s", status=1)
+    old(*roll("r04", "kill -9 $PPID"), status=-9)
+    old("drain", "r05", "--detach", *pause)
+    wait_for(began.exists)
+    old("drains", "pause")
+
+    for host in (*CONTROLS, *fleet.uris):
+        upgrade(lab, host)
+    go.touch()
+    fleet.wait_until_live()
+    ask = lambda *words: json.loads(lab.gangway(*words, "--json").stdout)
+    assert [rack["cordoned"] for rack in ask("rack", "list")] == [True] * 5 + [False]
+    assert [each["racks"][0]["step"] for each in ask("rolls", "list")] == [
+        "RUNNING",
+        "BOOTING",
+        "RUNNING",
+    ]
+    lab.gangway("drains", "resume")
+    assert ask("drains", "watch")["safe_to_switch_off"]
+    assert all(drain["safe_to_switch_off"] for drain in ask("drains", "list"))
+    for rack in ("r03", "r04"):
+        assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
+
+    lab.gangway("uncordon", "r01", "r05", "--return", *pause)
+    lab.gangway(*roll("r02", "true"))
+    assert (
+        "not rebooted"
+        in lab.gangway(*roll("r03", "false"), "--host-timeout", "1s", status=1).stdout
+    )
+    fleet.cut_power(homes["vm3"], confirm=False)
+    lab.command("undo", "power-loss")
+    lab.gangway(*roll("r03", "false"))
+    assert "--ran r04" in lab.gangway(*roll("r04", "false"), status=1).stderr
+    lab.gangway(*roll("r04", "false"), "--ran", "r04")
+    assert fleet.running() == homes
+    assert not any(rack["cordoned"] for rack in ask("rack", "list"))

@@ -93,6 +93,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
           const proto::HostAssignments duties = co_await awake(host).ledger->assignments();
           proto::LastWork::Running& running = *reply.add_running();
           running.set_host(host);
+          if (going_down.contains(host)) running.set_going_down("it is scheduled");
           for (const auto& duty : duties.guests()) running.add_instances(duty.instance());
         }
         co_return reply;

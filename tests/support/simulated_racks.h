@@ -70,6 +70,7 @@ class SimulatedRacks {
   bool winding_down = false;         // sources say that they wait for the pages of their moves
   std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
   bool hold_syncs = false;           // moves are handed over, but not committed
+  std::set<std::string> going_down;  // these hosts say that a shutdown is scheduled
   bool hold_settling = false;        // the ends of domains' moves do nothing about their verdicts
   std::function<bool(const std::string& host)> fails_to_start;  // any guest
   bool hold_needs = false;  // no libvirt says whether it could run a domain

@@ -12,6 +12,7 @@ struct Options {
   std::string name;
   std::string cap;
   bool stays_off = false;
+  bool has_left = false;
   std::optional<bool> separate_hosts, separate_racks, shut_down;
   std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
@@ -43,7 +44,9 @@ void forget_host(Invocation& invocation, const Options& options) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
   if (std::ranges::count(status.hosts(), options.name, &api::HostStatus::name) == 0)
     throw Error(Error::kNotFound, "there is no host {}", options.name);
-  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/forget", api::Empty(),
+  api::ForgetHost request;
+  request.set_has_left(options.has_left);
+  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/forget", request,
                                        {.reply = 75s});
   invocation.show({{"host", options.name}}, options.name + " is forgotten.");
 }
@@ -169,6 +172,8 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
       "nothing, is safe to repeat, and exits with 0 once that boot of the host counts as ended.");
   command = add(host, "forget", "Forget a host that has left for good", forget_host);
   command->add_option("HOST", options->name, "The host")->required();
+  command->add_flag("--has-left", options->has_left,
+                    "It still has power, and you have made sure that it runs no domain");
   command->footer(
       "Its domains are left as they are. Its daemon must be stopped, or its certificate revoked:\n"
       "otherwise it registers again.");

@@ -29,7 +29,7 @@ struct Options : DrainOptions {
   // because each drain then takes its whole time. Turn it on if your command is over in seconds.
   // See journal/staging-control.md.
   bool without_staging = false;
-  std::vector<std::string> ran, rerun;
+  std::vector<std::string> ran, rerun, no_reboot;
   std::string id;
   bool has_ended = false;
 };
@@ -57,6 +57,7 @@ api::RollRequest roll_request_for(const Options& options) {
   request.set_without_staging(options.without_staging);
   request.mutable_ran()->Add(options.ran.begin(), options.ran.end());
   request.mutable_rerun()->Add(options.rerun.begin(), options.rerun.end());
+  request.mutable_no_reboot()->Add(options.no_reboot.begin(), options.no_reboot.end());
   request.set_runner(random_id());
   return request;
 }
@@ -163,6 +164,8 @@ void add_start_options(CLI::App* command, Options& options) {
   command->add_flag("--return", options.brings_back,
                     "Bring each rack's guests back to their hosts");
   command->add_flag("--reboots", options.reboots, "Count a host as back only once it has rebooted");
+  add_value(command, "--no-reboot", "PLACE", options.no_reboot,
+            "This rack or host is not to go down, so await no reboot of it");
   add_value(command, "--host-timeout", "TIME", options.host_timeout,
             "How long to wait for a rack's hosts")
       ->capture_default_str();

@@ -91,8 +91,11 @@ Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
   const size_t kept = sort == Sort::kTrial ? kTrialMovesKept : kFinishedDrainsKept;
   std::ranges::sort(finished);
   finished.resize(finished.size() - std::min(kept, finished.size()));
+  std::optional<Names> proofs;
   const auto spare = std::ranges::find_if(finished, [&](const auto& each) {
-    return !awaits_return(cluster.records, *cluster.ledger.drains.find(each.second));
+    if (awaits_return(cluster.records, *cluster.ledger.drains.find(each.second))) return false;
+    if (!proofs) proofs = drains_that_show_returns(cluster.records);
+    return !proofs->contains(each.second);
   });
   if (spare == finished.end()) co_return;
   const auto [revision, oldest] = *spare;

@@ -42,6 +42,7 @@ void check_hosts(const Plan& plan, HostChecks& checks) {
     } else if (!step.pause_unfit) {
       checks.note_unplaced(move.guest());
     }
+    for (const std::string& host : step.also_ask) checks.note_placed(move.guest(), host);
   }
 }
 

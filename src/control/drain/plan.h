@@ -44,6 +44,8 @@ struct Plan {
     bool may_fit_later = false;  // it is refused only for want of something that may come back
     bool pause_unfit = false;    // it is refused because its host predicts too long a pause
     bool cannot_move = false;    // it is refused for what it is or needs, and not for want of room
+    // The hosts that this drain may not use, and that must refuse it too before that is true.
+    std::vector<std::string> also_ask;
   };
   std::vector<Step> steps;             // one for each waiting guest, in order
   api::Plan totals;                    // without its moves

@@ -3,6 +3,7 @@
 #include "base/pool.h"
 #include "control/drain/destinations.h"
 #include "control/drain/routes.h"
+#include "control/drain/shutdowns.h"
 #include "control/inventory/hidden_domains.h"
 #include "control/nova/limits.h"
 #include "ledger/rules/domains.h"
@@ -138,10 +139,26 @@ class Planner {
     const auto [why, may_pass] = reason.empty() ? nova_.refusal_of(guest, to_.permitted)
                                                 : NovaLimits::Refusal{reason, !fit.unsure.empty()};
     if (why.empty()) return false;
-    unfit_.push_back({.move = refused_move(guest, why),
-                      .may_fit_later = may_pass,
-                      .cannot_move = !reason.empty() && !may_pass});
+    Plan::Step step{.move = refused_move(guest, why),
+                    .may_fit_later = may_pass,
+                    .cannot_move = !reason.empty() && fit.obstacle.empty()};
+    if (!fit.obstacle.empty() && !may_pass && may_be_shut_down(cluster_, waiting.guest)) {
+      step.also_ask = hosts_that_have_not_refused(guest.definition());
+      step.cannot_move = step.also_ask.empty();
+    }
+    unfit_.push_back(std::move(step));
     return true;
+  }
+
+  // A cordon, a cap or `--to` closes a host only for now, so such hosts count too.
+  std::vector<std::string> hosts_that_have_not_refused(const proto::GuestDefinition& domain) const {
+    std::vector<std::string> hosts;
+    for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+      if (!cluster_.records.covers(drain_, host)) hosts.push_back(host);
+    }
+    const std::vector<std::string> unable = survey_.hosts().fit_of(domain, hosts).unable;
+    std::erase_if(hosts, [&](auto& host) { return std::ranges::binary_search(unable, host); });
+    return hosts;
   }
 
   void add_mover(const PlanRequest::Waiting& waiting) {

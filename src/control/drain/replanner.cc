@@ -187,7 +187,7 @@ void Replanner::adopt(const Plan& plan) {
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
-    for (const auto& [move, host_seconds, work, may_fit_later, pause_unfit, cannot_move] :
+    for (const auto& [move, host_seconds, work, may_fit_later, pause_unfit, cannot_move, also_ask] :
          plan.steps) {
       LeavingGuest& entry = state_.guests.at(move.guest());
       if (entry.stage != Stage::kWaiting || entry.retry.last_destination.empty() == retries)

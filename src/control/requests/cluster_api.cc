@@ -193,7 +193,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
 Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const auto permit = co_await reconciler->await_turn();
-  co_await control::forget_host(reconciler->cluster, request.host(), actor);
+  co_await control::forget_host(reconciler->cluster, request.host(), request.has_left(), actor);
 }
 
 Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {

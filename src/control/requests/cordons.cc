@@ -41,7 +41,7 @@ std::map<std::string, proto::PlaceRecord> Uncordon::check() const {
     check_not_draining(records_, place);
     ledger::Release release = release_;
     release.takings = takings;
-    release.going_down = why_going_down(records_, place, release.holder != ledger::kRoll);
+    release.going_down = why_going_down(records_, place);
     after[place] = ledger::release_cordon(place, records_.place(place), release);
     const std::string& rack = records_.rack_of(place);
     if (records_.place(rack).cordoned() && !takings_.contains(rack))

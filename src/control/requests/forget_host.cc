@@ -2,7 +2,6 @@
 
 #include "base/names.h"
 #include "control/controllers/domain_troubles.h"
-#include "control/drain/safety.h"
 
 namespace gangway::control {
 namespace {
@@ -18,25 +17,27 @@ bool has_been_renamed(const ClusterView& cluster, const proto::HostRecord& old) 
   });
 }
 
-// Its rack may be called safe once it is forgotten, so a silent host's last list will not do. A
-// drain must have found it empty under its present cordon.
-bool is_known_empty(const ClusterView& cluster, const std::string& host) {
-  const Records& records = cluster.records;
-  if (!records.may_run_domains(host) || has_been_renamed(cluster, *cluster.ledger.hosts.find(host)))
-    return true;
-  const etcd::Revision emptied = last_emptied(records)[host];
-  const auto has_kept_guests_out = [&](const std::string& name) {
-    return records.place(name).cordoned() && records.place(name).cordoned_after() < emptied;
-  };
-  // A host that has registered again may have booted, and started domains.
+// Its rack may be called safe once it is forgotten, and a silent host may have started a domain
+// since any drain or list. So those can only refute the administrator's word, and never replace it.
+void check_runs_no_domain(const ClusterView& cluster, const std::string& host, bool has_left) {
+  if (!cluster.records.may_run_domains(host) ||
+      has_been_renamed(cluster, *cluster.ledger.hosts.find(host)))
+    return;
   const Listing& last = cluster.inventory.listing(host);
   const auto runs = [&](const auto& domain) { return last.has_process_of(domain.first); };
-  return (has_kept_guests_out(host) || has_kept_guests_out(records.rack_of(host))) &&
-         (cluster.ledger.hosts.revision(host) < emptied || last.digest != 0) &&
-         std::ranges::none_of(last.domains, runs);
+  const bool was_empty =
+      std::ranges::none_of(last.domains, runs) && cluster.records.unsettled_on(host).empty();
+  if (has_left && was_empty) return;
+  throw Error(
+      Error::kConflict,
+      "{0} may still run domains; {1}, or switch it off and run `gangway host confirm-off {0}`",
+      host,
+      was_empty ? "add --has-left if `virsh list` shows none there"
+                : "start its daemon and drain it");
 }
 
-void check_may_forget(const ClusterView& cluster, const std::string& host, bool is_off) {
+void check_may_forget(const ClusterView& cluster, const std::string& host, bool is_off,
+                      bool has_left) {
   if (!cluster.racks.unreachable(host)) {
     throw Error(Error::kConflict,
                 "{} is still heard from; stop its daemon, or revoke its certificate", host);
@@ -52,12 +53,8 @@ void check_may_forget(const ClusterView& cluster, const std::string& host, bool 
     if (trouble.host == host && trouble.can_settle)
       throw Error(Error::kConflict, "{} needs {}: {}", trouble.domain.name(), host, trouble.text);
   }
-  if (!(is_off && cluster.fencing.is_known_off(host)) && !is_known_empty(cluster, host)) {
-    throw Error(Error::kConflict,
-                "{0} may still run domains; drain it, or switch it off and run `gangway host "
-                "confirm-off {0}`",
-                host);
-  }
+  if (!(is_off && cluster.fencing.is_known_off(host)))
+    check_runs_no_domain(cluster, host, has_left);
   for (const std::string& name : cluster.ledger.guests_of(host)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (guest.owner() == host && guest.state() == proto::GuestRecord::DELETING &&
@@ -88,7 +85,7 @@ void stage_removal(const ClusterView& cluster, const std::string& host, etcd::Tr
 
 }  // namespace
 
-Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
+Task<> forget_host(ClusterView& cluster, std::string host, bool has_left, std::string actor) {
   check_name("a host", host);
   cluster.ledger.hosts.require_readable(host);
   const auto is_known = [&] { return cluster.ledger.hosts.find(host) != nullptr; };
@@ -99,7 +96,7 @@ Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
     const bool is_off = co_await cluster.fencing.is_off_now(host);
     co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       if (!is_known()) return {};
-      check_may_forget(cluster, host, is_off);
+      check_may_forget(cluster, host, is_off, has_left);
       std::vector<std::string> names;
       for (const std::string& name : cluster.ledger.guests_of(host)) {
         if (names.size() == kGuestsPerTransaction) break;

@@ -33,6 +33,10 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
     if (has(request.ran(), rack) && has(request.rerun(), rack))
       throw Error(Error::kInvalid, "{} cannot have both --ran and --rerun", rack);
   }
+  for (const std::string& place : request.no_reboot()) {
+    if (!seen.contains(place) && !cluster.records.settings.all().contains(place))
+      check_place(cluster.records, place);
+  }
   if (request.at_once() > kMaxAtOnce)
     throw Error(Error::kInvalid, "at most {} racks can be rolled at once", kMaxAtOnce);
   for (const double seconds : {request.until_seconds(), request.host_timeout_seconds()}) {

@@ -89,9 +89,23 @@ std::string present_name(const Records& records, const proto::MoveRecord& move) 
   return records.guest(move.guest()) == nullptr ? move.guest() : unique;
 }
 
-// For each guest, the moves that have drained it and that no return has undone. Oldest first, so
-// the first left its home. A return to a host undoes all moves since the guest left that host.
-std::map<std::string, std::vector<const proto::MoveRecord*>> trails(const Records& records) {
+// Whether the move's drain emptied a rack or host that has both its source and this host.
+bool has_left_place_of(const Records& records, const proto::MoveRecord& move,
+                       const std::string& host) {
+  return std::ranges::any_of(records.ledger.drains.find(move.gang())->places(), [&](auto& place) {
+    return records.is_in(place, move.source()) && records.is_in(place, host);
+  });
+}
+
+struct Trails {
+  // For each guest, the moves that have drained it and that have not been undone. Oldest first, so
+  // the first left its home.
+  std::map<std::string, std::vector<const proto::MoveRecord*>> moves;
+  Names proofs;  // as in drains_that_show_returns()
+};
+
+// A return or a `vm move` to a place undoes all moves since the guest was drained from that place.
+Trails trails(const Records& records) {
   std::multimap<std::pair<int64_t, int64_t>, const proto::MoveRecord*> moves;
   for (const auto& [id, stored] : records.ledger.drains.all()) {
     for (const std::string& name : records.moves_of(id)) {
@@ -100,15 +114,24 @@ std::map<std::string, std::vector<const proto::MoveRecord*>> trails(const Record
         moves.emplace(std::pair(stored.record.started_after(), move->handed_over_unix_ms()), move);
     }
   }
-  std::map<std::string, std::vector<const proto::MoveRecord*>> found;
-  for (const auto& [order, move] : moves) {
-    auto& trail = found[present_name(records, *move)];
-    const DrainRecord::Kind kind = records.ledger.drains.find(move->gang())->kind();
-    if (kind == DrainRecord::EMPTY_PLACES) trail.push_back(move);
-    if (kind != DrainRecord::RETURN_GUESTS || move->outcome() != proto::MoveRecord::COMMITTED)
-      continue;
-    while (!trail.empty() && trail.back()->source() != move->destination()) trail.pop_back();
-    if (!trail.empty()) trail.pop_back();
+  Trails found;
+  for (const auto& entry : moves) {
+    const proto::MoveRecord* move = entry.second;
+    auto& trail = found.moves[present_name(records, *move)];
+    const DrainRecord& drain = *records.ledger.drains.find(move->gang());
+    if (!is_routed(drain)) trail.push_back(move);
+    if (!is_routed(drain) || move->outcome() != proto::MoveRecord::COMMITTED) continue;
+    const bool returns = drain.kind() == DrainRecord::RETURN_GUESTS;
+    const auto left = std::find_if(trail.rbegin(), trail.rend(), [&](const auto* each) {
+      return returns ? each->source() == move->destination()
+                     : has_left_place_of(records, *each, move->destination());
+    });
+    if (left == trail.rend() && !returns) continue;
+    if (left != trail.rbegin()) {
+      found.proofs.insert(move->gang());
+      if (!returns) found.proofs.insert((*left)->gang());
+    }
+    trail.erase(left == trail.rend() ? trail.begin() : std::prev(left.base()), trail.end());
   }
   return found;
 }
@@ -127,7 +150,7 @@ Routes routes_of_return(const Records& records, const Names& places) {
     return value_at(homes, move->gang()).contains(move->source());
   };
   Routes routes;
-  for (const auto& [guest, trail] : trails(records)) {
+  for (const auto& [guest, trail] : trails(records).moves) {
     const auto first = std::ranges::find_if(trail, left_home);
     if (first != trail.end()) routes[guest] = (*first)->source();
   }
@@ -148,6 +171,8 @@ std::string contested_guest(const Records& records, const DrainRecord& routed,
 }
 
 }  // namespace
+
+Names drains_that_show_returns(const Records& records) { return trails(records).proofs; }
 
 bool awaits_return(const Records& records, const DrainRecord& drain) {
   const std::string& id = drain.gang().id();
@@ -204,9 +229,17 @@ const DrainRecord* same_routes(const Records& records, const DrainRecord& draft)
   for (const std::string& id : records.open_drains()) {
     const DrainRecord& open = *records.ledger.drains.find(id);
     const bool is_ending = open.state() > DrainRecord::PAUSED;
+    // A drain moves each guest once, and only from where it found it.
+    const auto would_arrive = [&](const Route& route) {
+      const proto::GuestRecord* guest = records.guest(route.guest());
+      return guest == nullptr || records.is_in(route.destination(), guest->owner()) ||
+             records.evicts(open, route.guest(), guest->owner());
+    };
     if (is_routed(draft) && open.kind() == draft.kind() && !is_ending &&
         std::ranges::equal(open.targets(), draft.targets()) &&
-        std::ranges::includes(open.routes(), draft.routes(), {}, &Route::guest, &Route::guest)) {
+        std::ranges::includes(open.routes(), draft.routes(), {}, &Route::guest, &Route::guest) &&
+        (draft.kind() == DrainRecord::RETURN_GUESTS ||
+         std::ranges::all_of(draft.routes(), would_arrive))) {
       return &open;
     }
     std::string guest = contested_guest(records, draft, open);

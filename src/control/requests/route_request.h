@@ -22,4 +22,8 @@ void add_routes(const Records& records, const api::DrainRequest& request,
 // the draft and another open drain, of which at least one has routes, would move the same guest.
 const proto::DrainRecord* same_routes(const Records& records, const proto::DrainRecord& draft);
 
+// The drains which show that a guest has gone home past a place where a kept drain found it parked.
+// Without them, a return to that place would take the guest.
+Names drains_that_show_returns(const Records& records);
+
 }  // namespace gangway::control

@@ -7,11 +7,13 @@ namespace gangway::control {
 
 inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::STOPPED; }
 
+// The registered boot id of a host or a control host. Empty if it has been forgotten.
+std::string boot_of(const Records& records, const std::string& host);
+Names reboots_due(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack);
+
 Names racks_going_down(const Records& records, const api::Roll& roll);
 Names racks_going_down(const Records& records);
-// Names the roll, and what ends the doubt. Empty if the rack is not among those. An
-// administrator who has cancelled a roll may give up its wait for reboots, but not for its command.
-std::string why_going_down(const Records& records, const std::string& rack,
-                           bool for_administrator = false);
+// Names the roll, and what ends the doubt. Empty if the rack is not among those.
+std::string why_going_down(const Records& records, const std::string& rack);
 
 }  // namespace gangway::control

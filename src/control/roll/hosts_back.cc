@@ -1,5 +1,6 @@
 #include "control/roll/hosts_back.h"
 
+#include "control/roll/going_down.h"
 #include "control/roll_call.h"
 
 namespace gangway::control {
@@ -13,26 +14,44 @@ std::string name_failing(const Names& hosts, std::string_view what, const auto& 
                      count > 1 ? fmt::format(" (like {} more)", count - 1) : "", what);
 }
 
+Names noted_hosts(const Records& records, const api::Roll::Rack& rack) {
+  Names hosts;
+  for (const api::Roll::Boot& boot : rack.boots()) {
+    if (records.ledger.hosts.find(boot.host()) != nullptr) hosts.insert(boot.host());
+  }
+  return hosts;
+}
+
 }  // namespace
 
-void note_boots(const ClusterView& cluster, api::Roll::Rack& rack) {
-  for (const std::string& host : cluster.records.hosts_in(rack.name())) {
+void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Rack& rack) {
+  const Records& records = cluster.records;
+  const Names due = reboots_due(records, roll, rack);
+  Names hosts = records.hosts_in(rack.name());
+  for (const auto& [name, control] : records.settings.all()) {
+    if (control.record.rack() == rack.name() && !control.record.boot_id().empty())
+      hosts.insert(name);
+  }
+  rack.clear_boots();
+  for (const std::string& host : hosts) {
     if (cluster.fencing.is_known_off(host)) continue;
     api::Roll::Boot& boot = *rack.add_boots();
     boot.set_host(host);
-    boot.set_id(cluster.ledger.hosts.find(host)->boot_id());
+    boot.set_id(boot_of(records, host));
+    boot.set_must_end(roll.request().await_reboot() || due.contains(host));
+  }
+}
+
+Task<> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
+  const RollCall call = co_await call_roll(cluster, noted_hosts(cluster.records, rack));
+  for (api::Roll::Boot& boot : *rack.mutable_boots()) {
+    if (!value_at(call.systems, boot.host()).going_down().empty()) boot.set_must_end(true);
   }
 }
 
 Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack rack,
-                                         bool needs_new_boot) {
-  Names hosts, in_old_boot;
-  for (const api::Roll::Boot& boot : rack.boots()) {
-    const proto::HostRecord* host = cluster.ledger.hosts.find(boot.host());
-    if (host == nullptr) continue;  // it has been forgotten
-    hosts.insert(boot.host());
-    if (needs_new_boot && host->boot_id() == boot.id()) in_old_boot.insert(boot.host());
-  }
+                                         Names in_old_boot) {
+  const Names hosts = noted_hosts(cluster.records, rack);
   const RollCall call = co_await call_roll(cluster, hosts);
   std::string why = name_failing(hosts, "does not answer",
                                  [&](auto& host) { return !call.running.contains(host); });

@@ -6,12 +6,16 @@
 
 namespace gangway::control {
 
-// Notes the hosts that are to come back: all but those that are confirmed off already.
-void note_boots(const ClusterView& cluster, api::Roll::Rack& rack);
+// Notes the hosts and control hosts that are to come back: all but those that are confirmed off
+// already. A reboot that is due from an earlier run of the command stays so.
+void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Rack& rack);
+
+// Asks those hosts whether a shutdown has been ordered, and notes that their boots must then end.
+Task<> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack);
 
 // Asks each of those hosts and its libvirt now, since one that has just lost power counts as live
 // for some seconds. Returns an empty text if all are back.
 Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack rack,
-                                         bool needs_new_boot);
+                                         Names in_old_boot);
 
 }  // namespace gangway::control

@@ -13,7 +13,7 @@ void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
   if (step != Roll::Rack::DRAINING && step != Roll::Rack::RETURNING) return;
   rack.set_request_id(random_id());
   rack.clear_drain();
-  rack.clear_boots();
+  if (step == Roll::Rack::RETURNING) rack.clear_boots();
 }
 
 void count_work(Roll::Rack& rack) {

@@ -43,6 +43,10 @@ Task<> Roller::take_over(api::RollRequest request) {
   for (Rack& rack : *roll_.mutable_racks()) {
     if (cluster_.records.open_drains().contains(rack.drain()))
       check_may_join(reconciler_->record_of(rack.drain()), request.drain());
+    for (Roll::Boot& boot : *rack.mutable_boots()) {
+      const bool has_run = rack.step() > Rack::RUNNING || has(request.ran(), rack.name());
+      boot.set_must_end(ledger::must_end(roll_, boot) || (has_run && request.await_reboot()));
+    }
     const bool has_failed = !rack.failure().empty();
     if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
       set_step(rack, Rack::BOOTING);
@@ -144,6 +148,7 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   if (!is_check && outcome.step() != Rack::RUNNING)
     throw Error(Error::kInvalid, "only the steps RUNNING and CHECKING have outcomes");
   if (rack.step() != outcome.step() || !rack.failure().empty()) co_return;  // a repeat
+  if (!is_check) co_await note_shutdowns(cluster_, rack);
   if (!outcome.failure().empty()) {
     count_work(rack);
     const std::string reason =
@@ -279,7 +284,7 @@ Task<> Roller::allow_command(Rack& rack) {
     const double way_back = roll_.request().return_guests() ? rack.drain_seconds() : 0;
     if (const std::string why = why_too_late(roll_, way_back); !why.empty())
       co_return co_await stop(rack, Roll::WINDOW, why);
-    note_boots(cluster_, rack);
+    note_boots(cluster_, roll_, rack);
     co_await enter(rack, Rack::RUNNING, "is safe to switch off, and its command is to run");
   }
   if (co_await is_safe(rack)) roll_.set_run_now(rack.name());
@@ -287,7 +292,8 @@ Task<> Roller::allow_command(Rack& rack) {
 
 Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
-  const std::string why = co_await why_hosts_are_not_back(cluster_, rack, request.await_reboot());
+  const Names due = reboots_due(cluster_.records, roll_, rack);
+  const std::string why = co_await why_hosts_are_not_back(cluster_, rack, due);
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
   co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);
 }

@@ -65,12 +65,18 @@ std::string describe_holders(const std::string& name, const proto::PlaceRecord& 
       name, fmt::join(place.holders(), " and "));
 }
 
-bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
-                       const std::function<std::string(const std::string&)>& boot_of) {
-  const auto lasts = [&](const api::Roll::Boot& boot) { return boot_of(boot.host()) == boot.id(); };
-  return may_be_running(rack) ||
-         (roll.request().await_reboot() && rack.step() == api::Roll::Rack::BOOTING &&
-          std::ranges::any_of(rack.boots(), lasts));
+std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
+                                  const BootOf& boot_of) {
+  const auto is_exempt = [&](const std::string& place) {
+    return std::ranges::count(roll.request().no_reboot(), place) > 0;
+  };
+  std::set<std::string> hosts;
+  for (const api::Roll::Boot& boot : rack.boots()) {
+    if (must_end(roll, boot) && boot_of(boot.host()) == boot.id() && !is_exempt(rack.name()) &&
+        !is_exempt(boot.host()))
+      hosts.insert(boot.host());
+  }
+  return hosts;
 }
 
 }  // namespace gangway::ledger

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,9 +43,18 @@ std::string describe_holders(const std::string& name, const proto::PlaceRecord& 
 inline bool may_be_running(const api::Roll::Rack& rack) {
   return rack.step() == api::Roll::Rack::RUNNING && rack.failure().empty();
 }
-// Whether that is so, or the command has ordered a reboot that has yet to happen. Neither ends with
-// the roll. `boot_of` gives a host's registered boot id.
-bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
-                       const std::function<std::string(const std::string&)>& boot_of);
+inline bool must_end(const api::Roll& roll, const api::Roll::Boot& boot) {
+  return boot.has_must_end() ? boot.must_end() : roll.request().await_reboot();
+}
+using BootOf = std::function<std::string(const std::string&)>;  // a host's registered boot id
+// The hosts that the rack's command was to reboot, and that have yet to show a new boot. It does
+// not matter how that command has ended, or what the roll has done since.
+std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
+                                  const BootOf& boot_of);
+// Whether the command may be running, or a reboot is due. Neither ends with the roll.
+inline bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
+                              const BootOf& boot_of) {
+  return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty();
+}
 
 }  // namespace gangway::ledger

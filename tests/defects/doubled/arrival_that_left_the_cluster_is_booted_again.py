@@ -17,7 +17,7 @@ def case(lab, fleet):
     outside = "r02-h03"  # it leaves the cluster, and keeps its libvirt
     fleet.drain(outside)
     lab.command("strike", "pause", outside)
-    wait_for(lambda: attempt(lab, "host", "forget", outside)[0] == 0)
+    wait_for(lambda: attempt(lab, "host", "forget", outside, "--has-left")[0] == 0)
     with_breakpoints(lab, "web")
     fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})

@@ -3,8 +3,6 @@ long as its cordon, but the return that has undone its move is dropped after 20 
 `uncordon r02 --return` then takes the guest from its home to r02, where it was only parked.
 Control: there is only one other move."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E11
 # Slow: it waits for a record to be dropped.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, within

@@ -2,8 +2,6 @@
 that host safe, and `host confirm-off` sees that it is on. But `host forget` goes by the old drain and
 the last list, and the rack is then called safe. Control: the domain started before the daemon died."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E1
 # Slow: it waits for a killed daemon to count as silent.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for

@@ -3,8 +3,6 @@ step. The roll looks for background processes only after a success, so the rack 
 roll is repeated, as it advises: a second command runs, the guest returns, and the first command's
 reboot kills it. Control: the first command succeeds."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E3
 # Slow: it watches a held rack for 30 s.
 
 from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within

@@ -3,8 +3,6 @@ refused. The client is lost, and the roll is repeated without --reboots. That re
 request, also for the command that has run. The guest returns, and the queued reboot kills it.
 Control: the repeat has --reboots too."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E3
 # Slow: it watches a held rack for 20 s.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within

@@ -4,8 +4,6 @@ inherits. So the guest returns, the roll exits with 0, and the reboot then kills
 ProxyCommand stands for the remote work, and no connection is made.
 Control: a shell does the same work in the background."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E3
 # Slow: it watches a held rack for 20 s.
 
 from fleet_lab import BIN, PAUSE, WITH_TRIGGER, judge, site, wait_for, within

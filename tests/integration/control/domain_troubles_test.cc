@@ -231,5 +231,21 @@ TEST_F(DomainsTest, OnlyLibvirtStartsOrStopsADomain) {
   });
 }
 
+TEST_F(DomainsTest, AnOldDrainDoesNotShowThatASilentHostIsEmpty) {
+  test([&]() -> Task<> {
+    EXPECT_TRUE((co_await drain(kSource, "r2")).safe_to_switch_off());
+    co_await racks_->listen_for_settle(kSource);  // with a shared address it would count as renamed
+    co_await eventually(
+        [&] { return !cluster().ledger.hosts.find(kSource)->address().ends_with(":1"); });
+    racks_->set_away(kSource, true);
+    api::ForgetHost forget;
+    forget.set_host(kSource);
+    EXPECT_EQ(co_await failure_of(cluster_api().forget_host(forget, "ada")), Error::kConflict);
+    forget.set_has_left(true);
+    co_await cluster_api().forget_host(forget, "ada");
+    EXPECT_EQ(cluster().ledger.hosts.find(kSource), nullptr);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

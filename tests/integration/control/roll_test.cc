@@ -211,6 +211,63 @@ TEST_F(RollTest, ACancelledRollHoldsItsRackUntilItsCommandHasEnded) {
   });
 }
 
+TEST_F(RollTest, ARebootStaysDueThroughAFailureARepeatAndACancellation) {
+  test([&]() -> Task<> {
+    request_.set_await_reboot(true);
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    next_.mutable_outcomes(0)->set_failure("has failed with status 255");
+    co_await advance_to_the_end();
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    request_.set_await_reboot(false);
+    co_await start_client(std::vector(1, all_[0]));
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    while (commands_.size() < 2) co_await advance();
+    co_await advance();
+    EXPECT_THAT(roll_.racks(0).waiting_for(), HasSubstr("has not rebooted"));
+    api::CancelRoll cancel;
+    cancel.set_id(roll_.id());
+    co_await rolls().cancel(cancel, "bob");
+    co_await depose();
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    cancel.set_ended(true);
+    co_await rolls().cancel(cancel, "bob");
+    co_await cordon("r1", false);
+  });
+}
+
+TEST_F(RollTest, AShutdownThatAFailedCommandHasScheduledHoldsItsRack) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    racks_->going_down.insert("r1-h01");
+    next_.mutable_outcomes(0)->set_failure("has failed with status 1");
+    co_await advance_to_the_end();
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+  });
+}
+
+TEST_F(RollTest, TheRebootOfAControlHostIsAwaitedToo) {
+  test([&]() -> Task<> {
+    proto::ControlSettings control;
+    control.set_address("localhost:1");
+    control.set_rack("r3");
+    control.set_boot_id("old");
+    const std::string key = coordinator().records().settings.key("ctl");
+    co_await store_.put(key, control.SerializeAsString());
+    request_.set_await_reboot(true);
+    for (const auto& host : coordinator().records().hosts_in("r3")) request_.add_no_reboot(host);
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "ctl has not rebooted");
+    control.set_boot_id("new");
+    co_await store_.put(key, control.SerializeAsString());
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
 TEST_F(RollTest, ATimeOfDayThatHasPassedOnTheWayStartsNoRack) {
   test([&]() -> Task<> {
     request_.set_until_seconds(3600);

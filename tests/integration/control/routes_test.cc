@@ -53,6 +53,56 @@ TEST_F(DomainsTest, ADrainIsKeptForAsLongAsItsCordon) {
   });
 }
 
+class ParkedGuestTest : public DomainsTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(ByMoveOrReturn, ParkedGuestTest, testing::Bool());
+
+TEST_P(ParkedGuestTest, OnceItIsHomeItStaysThereHoweverManyDrainsFollow) {
+  test([&]() -> Task<> {
+    co_await drain(kSource, "r2");
+    co_await drain(kDestination, "r1");
+    api::DrainRequest home, parking;
+    home.add_return_to(kSource);
+    parking.add_return_to(kDestination);
+    if (GetParam()) {
+      co_await cordon(kSource, false);
+      home = move_of("web", kSource);
+    }
+    co_await finish(co_await start(home));
+    for (int i = 0; i < 22; ++i) {
+      co_await finish(co_await start(move_of("web", kSource)));
+      co_await drain(kDestination);
+      co_await gc_records(cluster());
+    }
+    EXPECT_LE(cluster().ledger.drains.all().size(), 2 * 20 + 3);
+    co_await finish(co_await start(parking));
+    EXPECT_EQ(vm().host(), kSource);
+  });
+}
+
+TEST_F(DomainsTest, AMoveJoinsNoDrainThatHasFinishedWithItsGuest) {
+  test([&]() -> Task<> {
+    // It found web in its place, and is still open for another guest.
+    proto::DrainRecord open;
+    open.mutable_gang()->set_id("d-open");
+    open.set_kind(proto::DrainRecord::MOVE_GUESTS);
+    open.set_state(proto::DrainRecord::PAUSED);
+    open.set_cap_bits_per_second(kDefaultCap);
+    open.add_targets(kDestination);
+    const api::Vm other = guest_api().list_vms().vms(0);
+    for (const std::string& guest : {other.name(), std::string("web")}) {
+      proto::DrainRecord::Route& route = *open.add_routes();
+      route.set_guest(guest);
+      route.set_destination(kDestination);
+    }
+    open.mutable_routes(0)->set_source(other.host());
+    co_await store_.put(control_->ledger.drains.key("d-open"), open.SerializeAsString());
+    const api::Drain started = co_await start(move_of("web", kDestination));
+    EXPECT_NE(started.id(), "d-open");
+    if (!HasFailure()) co_await finish(started);
+    EXPECT_EQ(vm().host(), kDestination);
+  });
+}
+
 TEST_F(CoordinatorTest, ARepeatedCordonStopsTheRequestsThatItOvertakes) {
   test([&]() -> Task<> {
     co_await drain("r1", "r2");

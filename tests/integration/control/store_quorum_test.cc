@@ -221,8 +221,10 @@ TEST_F(StoreQuorumTest, TheRackOfTheLastControlDaemonThatAnswersIsNeeded) {
 TEST_F(StoreQuorumTest, ARackIsRecognisedInAnotherSpelling) {
   test([&]() -> Task<> {
     co_await put_control_host("c1", "R1");
-    co_await put_control_host("c2", "r-01");
-    co_await expect_refusal("r1");
+    for (const char* spelling : {"r-01", "Rack_01", "1"}) {
+      co_await put_control_host("c2", spelling);
+      co_await expect_refusal("r1");
+    }
     EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
   });
 }

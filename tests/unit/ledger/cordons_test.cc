@@ -23,7 +23,8 @@ struct World {
     std::set<std::pair<uint64_t, bool>> asked;  // the takings seen, and whether it is a return
     api::Roll roll;
     Rack rack;
-    bool command_runs = false;  // in truth
+    bool command_runs = false;  // these two in truth
+    bool has_ordered_reboot = false;
   };
   PlaceRecord place;
   std::map<std::string, Person> people{{"ada", {}}, {"bob", {}}};
@@ -33,8 +34,9 @@ struct World {
     std::string text = fmt::format("{}", place.cordoned());
     for (const std::string& holder : place.holders()) text += holder;
     for (const auto& [name, each] : people) {
-      text += fmt::format("|{} {} {} {}", each.relies, each.command_runs, +each.roll.state(),
-                          each.rack.SerializeAsString());
+      text +=
+          fmt::format("|{} {} {} {} {}", each.relies, each.command_runs, each.has_ordered_reboot,
+                      each.roll.SerializeAsString(), each.rack.SerializeAsString());
       std::set<int> kinds;
       for (const auto& [seen, is_return] : each.asked)
         kinds.insert(2 * (seen == place.takings()) + is_return);
@@ -92,7 +94,17 @@ std::vector<World> successors(const World& before) {
     may(is_at(Rack::DRAINED) && before.place.cordoned(), "command", [](World&, auto& person) {
       person.rack.set_step(Rack::RUNNING);
       person.command_runs = true;
+      person.has_ordered_reboot = person.roll.request().await_reboot();
+      api::Roll::Boot& boot = *person.rack.add_boots();
+      boot.set_id("boot");
+      boot.set_must_end(person.has_ordered_reboot);
     });
+    may(was.has_ordered_reboot, "the host reboots", [](World&, auto& person) {
+      person.has_ordered_reboot = false;
+      person.rack.mutable_boots(0)->set_id("an earlier boot");
+    });
+    may(is_open && was.roll.has_request(), "repeat without --reboots",
+        [](World&, auto& person) { person.roll.clear_request(); });
     may(was.command_runs, "it ends", [](World&, auto& person) { person.command_runs = false; });
     const bool has_ended = may_be_running(was.rack) && !was.command_runs;
     may(has_ended, "success", [](World&, auto& person) { person.rack.set_step(Rack::RETURNING); });
@@ -119,12 +131,16 @@ PlaceRecord without_holders() {
 TEST(CordonsTest, InNoOrderIsAPlaceOpenWhileSomebodyReliesOnIt) {
   std::vector<World> queue(2);
   queue[1].place = without_holders();
+  queue.emplace_back().people["ada"].roll.mutable_request()->set_await_reboot(true);
+  queue.back().people["bob"].roll.set_state(api::Roll::CANCELLED);  // which keeps the search small
   std::set<std::string> seen;
   size_t openings = 0;
   for (size_t i = 0; i < queue.size(); ++i) {
     for (World& world : successors(queue[i])) {
       for (const auto& [name, each] : world.people)
-        ASSERT_TRUE(world.place.cordoned() || !(each.relies || each.command_runs)) << world.story;
+        ASSERT_TRUE(world.place.cordoned() ||
+                    !(each.relies || each.command_runs || each.has_ordered_reboot))
+            << world.story;
       openings += queue[i].place.cordoned() && !world.place.cordoned();
       // Two waiting requests are enough for every way in which one overtakes another.
       if (world.people["ada"].asked.size() + world.people["bob"].asked.size() > 2) continue;

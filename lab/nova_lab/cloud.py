@@ -1,6 +1,7 @@
 """Starts and ends a whole cloud."""
 
 import contextlib
+import fcntl
 import multiprocessing
 import os
 import shutil
@@ -28,6 +29,16 @@ def stop_on_signals() -> None:
     """Makes each signal to stop an exception, so that a cloud is ended on the way out."""
     for number in reaper.STOP_SIGNALS:
         signal.signal(number, signal.default_int_handler)
+
+
+def unpack() -> Path:
+    """Returns the folder that has OpenStack's /usr. Several processes may call this at once."""
+    with _PACKAGES.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (_PACKAGES / "usr").exists():
+            print(f"nova-lab: unpacking OpenStack into {_PACKAGES}", flush=True)
+            linux.tool(SOURCE / "tools/unpack-openstack", _PACKAGES)
+    return _PACKAGES
 
 
 @contextlib.contextmanager
@@ -58,9 +69,7 @@ def up(
         raise BadInput(f"{site.root} is not empty; if it has a cloud, take that down first")
     if not (_GUEST_PARTS / "kernel").exists():
         raise LabError(f"{_GUEST_PARTS} has no guest; run `make linux-guest` first")
-    if not (_PACKAGES / "usr").exists():
-        print(f"nova-lab: unpacking OpenStack into {_PACKAGES}", flush=True)
-        linux.tool(SOURCE / "tools/unpack-openstack", _PACKAGES)
+    unpack()
     site.create(
         _PACKAGES, SOURCE / "nova-driver/gangway_nova", settings.environment(site, _PACKAGES)
     )

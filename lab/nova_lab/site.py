@@ -137,20 +137,23 @@ class Site:
             time.sleep(0.5)
 
     def kill(self, on: Compute | None = None, naming: str = "") -> None:
-        """Ends OpenStack's processes: all, or those of a host whose command line has that text."""
+        while pids := self.pids(on, naming):
+            self._daemons = {log: d for log, d in self._daemons.items() if d.pid not in pids}
+            processes.kill(pids)
+
+    def pids(self, on: Compute | None = None, naming: str = "") -> list[int]:
+        """OpenStack's processes: all, or those of a host whose command line has that text."""
 
         def is_meant(pid: int) -> bool:
             is_there = self._has_entered(pid) and (not on or libvirt_host.host_of(pid) == on.name)
             return is_there and naming in " ".join(processes.arguments(pid))
 
-        while pids := list(filter(is_meant, processes.descendants(1))):
-            self._daemons = {log: d for log, d in self._daemons.items() if d.pid not in pids}
-            processes.kill(pids)
+        return list(filter(is_meant, processes.descendants(1)))
 
     def _has_entered(self, pid: int) -> bool:
-        """Only what came through this cloud's script sees this cloud's file in /etc."""
+        """Only what came through this cloud's script has this cloud's folder over /usr."""
         try:
-            return (self.etc / "nsswitch.conf").samefile(f"/proc/{pid}/root/etc/nsswitch.conf")
+            return f"lowerdir={self.home}/usr:" in Path(f"/proc/{pid}/mountinfo").read_text()
         except OSError:
             return False
 

@@ -61,6 +61,9 @@ class Agent:
         """Whether Gangway has asked Nova to move it. This needs no running gangwayd."""
         return (self.directory / "claims" / instance).exists()
 
+    def claimed(self) -> list[str]:
+        return [file.name for file in self.directory.glob("claims/*")]
+
 
 @dataclass(frozen=True)
 class Claim:

@@ -12,6 +12,7 @@ from nova.network.model import NetworkInfo
 from nova.objects.base import NovaObject
 from oslo_serialization import jsonutils
 
+from . import peers
 from .agent import Agent, Claim, persist
 from .history import find_instance, find_migrations, later_than, unfinished
 from .records import Records
@@ -89,6 +90,8 @@ class Departure:
     def conclude(self, context: contexts.RequestContext, outcome: str) -> None:
         """Returns once all records agree with the outcome."""
         uuid = self.claim.instance
+        if outcome == "unknown" and persist(f"look for {uuid}", lambda: self._has_arrived(context)):
+            outcome = "moved"
         _log.info("Migration %s of %s has the outcome: %s", self.claim.migration, uuid, outcome)
         self.may_move = False
         locked = utils.synchronized(uuid)
@@ -109,6 +112,12 @@ class Departure:
 
     def _is_here(self) -> bool:
         return self.claim.instance in self._manager.driver.list_instance_uuids()
+
+    def _has_arrived(self, context: contexts.RequestContext) -> bool:
+        instance, migration = find_instance(context, self.claim.instance), self._data.migration
+        if not instance or later_than(migration) or self._is_here():
+            return False
+        return bool(peers.runs_guest(self._manager, migration.dest_compute, instance))
 
     def _is_open(self, instance: objects.Instance) -> bool:
         is_ours = instance and instance.host == self._manager.host

@@ -10,7 +10,7 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects, utils
-from nova.compute import task_states
+from nova.compute import task_states, vm_states
 from nova.conf import CONF
 from nova.console import serial
 from nova.virt import event as events
@@ -19,7 +19,8 @@ from nova.virt.libvirt.driver import LibvirtDriver
 from nova.virt.libvirt.utils import get_instance_path
 from oslo_config import cfg
 
-from . import history
+from . import history, peers
+from .admission import Admission
 from .agent import VERSION, Agent, AgentError, Claim, persist
 from .departure import Departure, logging_failure
 from .gate import Gate
@@ -41,6 +42,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         super().__init__(virtapi, read_only)
         self._manager = virtapi._compute
         self._agent = Agent(Path(CONF.gangway.directory))
+        self._admission = Admission(self._manager, self._agent)
         self._departures: list[Departure] = []
         self._migrating: set[Claim] = set()  # from their preparation on
         self._spent: list[str] = []  # instances whose claims gangwayd has yet to end
@@ -70,9 +72,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         noted = [Departure.from_note(manager, agent, note) for note in self._notes.all()]
         unprepared = [
             Departure.unprepared(manager, agent, migration)
-            for migration in history.unfinished(source_compute=host)
-            if agent.has_claimed(migration.instance_uuid)
-            and not any(each.claim.instance == migration.instance_uuid for each in noted)
+            for uuid in set(agent.claimed()) - {each.claim.instance for each in noted}
+            for migration in history.cut_short(uuid, host)
         ]
         self._departures = noted + unprepared
         # The manager would write these migrations off, and might boot a guest that runs elsewhere.
@@ -82,6 +83,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         )
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
         Gate(manager, self._end_moves, self._refuse_to_leave).install()
+        self._admission.guard_arrivals()
+        peers.answer_questions(manager)
         for each in self._departures:
             utils.spawn(self._resume, each, each in noted, init_instance)
         utils.spawn(self._poll, self._host.get_hostname())
@@ -308,15 +311,46 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         while True:
             reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
             for order in reply["finish"]:
-                if order["migration"] not in self._finishing:
-                    self._finishing.add(order["migration"])
-                    utils.spawn(
-                        self._finish, order["instance"], order["migration"], order["outcome"]
-                    )
+                self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
+            for uuid in reply.get("deleted", ()):
+                self._begin(self._end_deleted, uuid)
             time.sleep(_POLL_SECONDS)
 
+    def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
+        """One at a time for each instance. gangwayd asks again until it has been done."""
+
+        def run() -> None:
+            with logging_failure(f"finish with {uuid}"):
+                work(uuid, *rest)
+            self._finishing.remove(uuid)
+
+        if uuid not in self._finishing:
+            self._finishing.add(uuid)
+            utils.spawn(run)
+
+    def _end_deleted(self, uuid: str) -> None:
+        """Nova tells no host of a deletion while it takes the instance's host for dead."""
+        context = contexts.get_admin_context(read_deleted="yes")
+
+        def end() -> None:
+            instance = history.find_instance(context, uuid)
+            if not instance:  # its rows have been archived
+                self._host.get_guest(objects.Instance(uuid=uuid)).poweroff()
+            elif instance.deleted:
+                self._manager._shutdown_instance(
+                    context,
+                    instance,
+                    instance.get_bdms(),
+                    notify=False,
+                    try_deallocate_networks=False,
+                )
+            elif instance.vm_state == vm_states.SOFT_DELETED and not instance.task_state:
+                self.power_off(instance)
+
+        utils.synchronized(uuid)(end)()
+
     def _finish(self, uuid: str, migration: str, outcome: str) -> None:
-        """Ends a migration whose source cannot. gangwayd asks again if this fails."""
+        """Ends a migration whose source cannot."""
         context = contexts.get_admin_context()
         with logging_failure(f"undo the preparation for {uuid}"):
             instance = history.find_instance(context, uuid)
@@ -325,30 +359,28 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
                 volumes = self._manager._get_instance_block_device_info(context, instance)
                 self.post_live_migration(context, instance, volumes)  # only disconnects them
                 self.unplug_vifs(instance, instance.get_network_info())
-        with logging_failure(f"finish the migration of {uuid}"):
-            status = "completed" if outcome == "moved" else "error"
-            self._settle(Claim(self._agent, uuid, migration), status)
-        self._finishing.remove(migration)
+        status = "completed" if outcome == "moved" else "error"
+        self._settle(Claim(self._agent, uuid, migration), status)
 
     # ---- Against a second copy
 
     def instance_exists(self, instance: objects.Instance) -> bool:
         """An evacuation asks this first, before it takes the instance's ports and volumes."""
         if instance.task_state == task_states.REBUILDING:
-            self._refuse_second_copy(instance)
+            self._admission.refuse_second_copy(instance)
         return super().instance_exists(instance)
 
     def _hard_reboot(
         self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
     ) -> None:
         """Also starts a stopped instance, and those of a host that has booted."""
-        self._refuse_second_copy(instance)
+        self._admission.refuse_second_copy(instance)
         super()._hard_reboot(context, instance, *rest, **named)
 
     def rescue(
         self, context: contexts.RequestContext, instance: objects.Instance, *rest: Any, **named: Any
     ) -> None:
-        self._refuse_second_copy(instance)
+        self._admission.refuse_second_copy(instance)
         super().rescue(context, instance, *rest, **named)
 
     def migrate_disk_and_power_off(
@@ -368,18 +400,4 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             raise exception.ComputeResourcesUnavailable(
                 "A second copy of the instance might run: Gangway's migration of it has not ended"
             )
-        self._refuse_second_copy(instance)
-
-    def _refuse_second_copy(self, instance: objects.Instance) -> None:
-        try:
-            reply = self._agent.call("may_start", instance=instance.uuid, host=instance.host)
-        except AgentError as error:  # a dead Gangway must not stop the cloud
-            reply = {"allowed": not history.may_have_left(instance), "reason": str(error)}
-        current = history.find_instance(contexts.get_admin_context(), instance.uuid)
-        if current and current.host != instance.host:
-            reply = {"allowed": False, "reason": f"it has moved to {current.host}"}
-        if not reply["allowed"]:
-            # After this exception alone, a failed evacuation leaves the instance's state as it was.
-            raise exception.ComputeResourcesUnavailable(
-                f"A second copy of the instance might run: {reply['reason']}"
-            )
+        self._admission.refuse_second_copy(instance)

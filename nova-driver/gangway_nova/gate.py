@@ -13,7 +13,7 @@ from nova import context as contexts
 from nova import exception, objects
 from nova.compute.manager import ComputeManager
 
-from . import entries, history
+from . import entries, history, peers
 
 _log = logging.getLogger(__name__)
 
@@ -70,10 +70,7 @@ class Gate:
         if now.host == self.manager.host:
             return order.carry_out()
         _log.info("Passing %s of %s on to %s", order.name, now.uuid, now.host)
-        client = self.manager.compute_rpcapi.router.client(order.context)
-        there = client.prepare(
-            server=now.host, version=self.manager.target.version, version_cap=None
-        )
+        there = peers.client(self.manager, order.context, now.host)
         send = there.call if order.name in entries.CALLS else there.cast
         return send(order.context, order.name, **order.arguments)
 

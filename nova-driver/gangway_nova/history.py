@@ -8,6 +8,7 @@ from nova import exception, objects
 UNFINISHED = ["queued", "preparing", "running"]  # and known to its source
 FAILED = ("error", "failed", "cancelled")
 EVACUATING = ("accepted", "pre-migrating")
+_ARRIVED = ("completed", "done", "finished", "confirming", "confirmed", "reverted")
 
 
 def find_instance(context: contexts.RequestContext, uuid: str) -> Any:
@@ -40,15 +41,28 @@ def later_than(migration: objects.Migration) -> list[objects.Migration]:
     return [each for each in history if each.id > migration.id and each.status not in FAILED]
 
 
-def may_have_left(instance: objects.Instance) -> bool:
-    """Whether, by Nova's records alone, a live migration may have taken it from instance.host."""
+def departures(instance: objects.Instance) -> list[objects.Migration]:
+    """The live migrations that have tried to take it from instance.host since it came there."""
     history = find_migrations(instance_uuid=instance.uuid)
-    latest = [each for each in history if each.status not in FAILED + EVACUATING][-1:]
-    return any(
-        each.is_live_migration
-        and each.source_compute == instance.host
-        and not (
-            instance.launched_at and instance.launched_at > each.created_at
-        )  # as by unshelving
-        for each in latest
-    )
+    last = max((each.id for each in history if each.status in _ARRIVED), default=0)
+    launch = instance.launched_at  # as by unshelving
+    return [
+        each
+        for each in history
+        if each.id >= last and each.is_live_migration and each.source_compute == instance.host
+        if not (launch and launch > each.created_at)
+    ]
+
+
+def cut_short(instance: str, source: str) -> list[objects.Migration]:
+    """Those that a restart of their source may have left undone.
+
+    A failed preparation has its status before its rollback.
+    """
+    history = find_migrations(instance_uuid=instance)
+    return [
+        each
+        for each in history
+        if each.is_live_migration and each.source_compute == source and each.dest_compute
+        if each.status in UNFINISHED or (each.status == "error" and each is history[-1])
+    ]

@@ -65,6 +65,10 @@ Task<> OwnUplink::run() {
 
 Task<> OwnUplink::follow_rack() {
   rack_ = rack_of_control_host(records_, network_.identity().name);
+  const nova::HttpClient::AwaitRoom to_enter = [this](uint64_t bytes) {
+    return await_turn(bytes, /*leaves_rack=*/false);
+  };
+  nova::HttpClient::pace_replies(rack_.empty() ? nullptr : to_enter);
   const proto::LeaderRecord* found = records_.ledger.leaders.find(rack_);
   if (found == nullptr) {
     leader_ = nullptr;
@@ -112,13 +116,14 @@ Task<proto::CallBytes> OwnUplink::measure() {
   co_return sum;
 }
 
-Task<> OwnUplink::await_room(uint64_t bytes) {
+Task<> OwnUplink::await_turn(uint64_t bytes, bool leaves_rack) {
   if (rack_.empty()) co_return;
   proto::AnnounceCall announcement;
   announcement.set_bytes(bytes);
-  announcement.set_leaves_rack(true);
+  announcement.set_leaves_rack(leaves_rack);
   const net::ConnectionPtr leader = now() >= ask_again_at_ ? leader_ : nullptr;
   if (leader && !co_await try_await(leader->call<proto::Done>(announcement, kMaxGrantWait))) {
+    if (!leaves_rack) co_return;
     granted_ += bytes;
     granted_until_ = now() + kGrantLasts;
     co_return;

@@ -7,9 +7,10 @@
 namespace gangway::control {
 
 // Keeps a control host that stands in a rack under that rack's cap. Long replies of the API wait
-// for grants. All else cannot wait: etcd sends as it likes, and a paused guest may need the ledger.
-// So that traffic is read from the kernel, and charged to the rack's leader, which grants as much
-// less. Reserves covers the delay. It lives as long as the loop runs. Loop only.
+// for grants, and so do those of OpenStack. All else cannot wait: etcd sends as it likes, and a
+// paused guest may need the ledger. So that traffic is read from the kernel, and charged to the
+// rack's leader, which grants as much less. Reserves covers the delay. It lives as long as the loop
+// runs. Loop only.
 class OwnUplink {
  public:
   OwnUplink(net::Network& network, const Records& records, std::string api_address,
@@ -17,11 +18,12 @@ class OwnUplink {
   Task<> run();  // never returns
 
   // Waits until these bytes may leave. Without a leader's grant, they keep to the reserve.
-  Task<> await_room(uint64_t bytes);
+  Task<> await_room(uint64_t bytes) { return await_turn(bytes, /*leaves_rack=*/true); }
   // For a connection whose peer gets grants for all that it sends.
   static void leave_uncharged(net::Connection& connection);
 
  private:
+  Task<> await_turn(uint64_t bytes, bool leaves_rack);
   Task<> follow_rack();
   Task<proto::CallBytes> measure();
 

@@ -23,8 +23,15 @@ std::string text_at(const Json& object, const char* key) {
 Server read_server(const Json& server) {
   if (!server.contains("OS-EXT-SRV-ATTR:host"))
     throw Error(Error::kDenied, "Nova hides its instances' hosts; Gangway needs the role admin");
-  return {text_at(server, "OS-EXT-SRV-ATTR:host"), text_at(server, "status"),
-          text_at(server, "OS-EXT-STS:task_state")};
+  Server read{text_at(server, "OS-EXT-SRV-ATTR:host"), text_at(server, "status"),
+              text_at(server, "OS-EXT-STS:task_state")};
+  constexpr std::string_view kPrefix = "trait:";
+  const Json specs = server.value(Json::json_pointer("/flavor/extra_specs"), Json::object());
+  for (const auto& [key, value] : specs.items()) {
+    if (key.starts_with(kPrefix) && (value == "required" || value == "forbidden"))
+      read.traits[key.substr(kPrefix.size())] = value == "required";
+  }
+  return read;
 }
 
 int64_t read_max_on_host(const Json& rules) {
@@ -127,6 +134,15 @@ Task<std::map<std::string, ComputeService>> Cloud::services() {
   co_return services;
 }
 
+Task<std::map<std::string, std::set<std::string>>> Cloud::aggregates() {
+  const Json reply = co_await session_.call(kNova, "GET", "/os-aggregates");
+  std::map<std::string, std::set<std::string>> aggregates;
+  for (const Json& each : reply.at("aggregates")) {
+    for (const Json& host : each.at("hosts")) aggregates[host].insert(text_at(each, "uuid"));
+  }
+  co_return aggregates;
+}
+
 Task<> Cloud::disable(std::string service, std::string reason) {
   const Json body{{"status", "disabled"}, {"disabled_reason", reason}};
   co_await session_.call(kNova, "PUT", "/os-services/" + escaped(service), body);
@@ -146,16 +162,17 @@ Task<std::map<std::string, std::string>> Cloud::providers() {
 }
 
 // No other call has the capacity and the usage of all providers.
-Task<std::map<std::string, Resources>> Cloud::free_resources() {
+Task<std::map<std::string, Provider>> Cloud::providers_with_memory() {
   const Json reply =
       co_await session_.call(kPlacement, "GET", "/allocation_candidates?resources=MEMORY_MB:1");
-  std::map<std::string, Resources> free;
+  std::map<std::string, Provider> found;
   for (const auto& [provider, summary] : reply.at("provider_summaries").items()) {
+    found[provider].traits = summary.value("traits", std::set<std::string>());
     for (const auto& [kind, amounts] : summary.at("resources").items())
-      free[provider][kind] =
+      found[provider].free[kind] =
           amounts.at("capacity").get<int64_t>() - amounts.at("used").get<int64_t>();
   }
-  co_return free;
+  co_return found;
 }
 
 Task<std::map<std::string, Resources>> Cloud::allocations(std::string provider) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "nova/session.h"
 
 namespace gangway::nova {
@@ -8,7 +10,13 @@ using Resources = std::map<std::string, int64_t>;  // by Placement's class, such
 
 struct Server {
   std::string host, status;
-  std::string task;  // empty if it has none
+  std::string task;                    // empty if it has none
+  std::map<std::string, bool> traits;  // whether its flavor requires or forbids each
+};
+
+struct Provider {
+  Resources free;
+  std::set<std::string> traits;
 };
 
 struct Migration {
@@ -53,12 +61,13 @@ class Cloud {
   // The instances of its latest migrations of any kind, by the migration's UUID.
   Task<std::map<std::string, std::string>> migrations_from(std::string host);
 
-  Task<std::map<std::string, ComputeService>> services();  // by host
+  Task<std::map<std::string, ComputeService>> services();           // by host
+  Task<std::map<std::string, std::set<std::string>>> aggregates();  // their UUIDs, by host
   Task<> disable(std::string service, std::string reason);
   Task<> enable(std::string service);
 
-  Task<std::map<std::string, std::string>> providers();     // their UUIDs, by name
-  Task<std::map<std::string, Resources>> free_resources();  // by provider, if it has memory left
+  Task<std::map<std::string, std::string>> providers();                      // their UUIDs, by name
+  Task<std::map<std::string, Provider>> providers_with_memory();             // by UUID
   Task<std::map<std::string, Resources>> allocations(std::string provider);  // by consumer
 
  private:

@@ -21,12 +21,16 @@ using Stream = asio::ssl::stream<boost::beast::tcp_stream>;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kReplyTimeout = 20s;
 constexpr size_t kMaxReplyBytes = 64 * kMiB;
+constexpr int kPacedWindow = 16 * kKiB;  // those of all open calls fit in a control host's reserve
 constexpr size_t kBytesToClose = 2 * net::kPacketHeaders;  // each way, after the last count
 
-Task<> connect(Stream& stream, const Endpoint& to) {
+Task<> connect(Stream& stream, const Endpoint& to, bool is_paced) {
   boost::system::error_code is_a_name;
   asio::ip::tcp::endpoint address(asio::ip::make_address(to.host, is_a_name), std::stoi(to.port));
   if (is_a_name) address = co_await net::resolve(to.host + ":" + to.port, to.host, kConnectTimeout);
+  stream.next_layer().socket().open(address.protocol());
+  if (is_paced)
+    stream.next_layer().socket().set_option(asio::socket_base::receive_buffer_size(kPacedWindow));
   stream.next_layer().expires_after(kConnectTimeout);
   co_await stream.next_layer().async_connect(address, use_awaitable);
   stream.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
@@ -39,13 +43,18 @@ Task<> connect(Stream& stream, const Endpoint& to) {
   co_await stream.async_handshake(Stream::client, use_awaitable);
 }
 
-Task<HttpClient::Response> exchange(auto& stream, const http::request<http::string_body>& request) {
+Task<HttpClient::Response> exchange(auto& stream, const http::request<http::string_body>& request,
+                                    const std::function<Task<>()>& after_part) {
   co_await http::async_write(stream, request, use_awaitable);
   boost::beast::flat_buffer buffer;
   buffer.reserve(64 * kKiB);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReplyBytes);
-  co_await http::async_read(stream, buffer, parser, use_awaitable);
+  parser.eager(true);
+  while (!parser.is_done()) {
+    co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+    co_await after_part();
+  }
   co_return HttpClient::Response{static_cast<int>(parser.get().result_int()),
                                  std::move(parser.get().body()), parser.get()["X-Subject-Token"]};
 }
@@ -70,6 +79,7 @@ Endpoint Endpoint::parse(std::string_view url) {
   return endpoint;
 }
 
+HttpClient::AwaitRoom HttpClient::await_room_;
 HttpClient::Traffic HttpClient::traffic_;
 
 HttpClient::HttpClient(const Path& ca_file) try {
@@ -82,13 +92,16 @@ HttpClient::HttpClient(const Path& ca_file) try {
 
 Task<HttpClient::Response> HttpClient::send(Endpoint to, Request request) {
   Stream stream(loop(), tls_);
-  const auto count_traffic = [&socket = stream.next_layer().socket()] {
+  auto& socket = stream.next_layer().socket();
+  const AwaitRoom await_room = await_room_;
+  uint64_t paced = 0;
+  const auto count_traffic = [&] {
     if (!socket.is_open()) return;  // after a timeout
     const net::TcpInfo kernel = net::tcp_info_of(socket.native_handle());
     traffic_.sent += kernel.wire_bytes + kBytesToClose;
-    traffic_.received += kernel.wire_bytes_received + kBytesToClose;
+    traffic_.received += kernel.wire_bytes_received - paced + kBytesToClose;
   };
-  if (const auto error = co_await try_await(connect(stream, to))) {
+  if (const auto error = co_await try_await(connect(stream, to, await_room != nullptr))) {
     count_traffic();
     const auto verdict = SSL_get_verify_result(stream.native_handle());
     if (verdict == X509_V_OK)
@@ -105,11 +118,21 @@ Task<HttpClient::Response> HttpClient::send(Endpoint to, Request request) {
   for (const auto& [name, value] : request.headers) message.set(name, value);
   message.keep_alive(false);
   message.prepare_payload();
+  Time deadline = now() + kReplyTimeout;
   stream.next_layer().expires_after(kReplyTimeout);
+  const std::function pace = [&]() -> Task<> {
+    if (!await_room) co_return;
+    const uint64_t received = net::tcp_info_of(socket.native_handle()).wire_bytes_received;
+    const Duration left = deadline - now();  // the wait is not the server's fault
+    if (received > paced) co_await await_room(received - std::exchange(paced, received));
+    deadline = now() + left;
+    stream.next_layer().expires_after(left);
+  };
   Response response;
-  const auto error = co_await try_await(
-      to.has_tls ? nova::exchange(stream, message) : nova::exchange(stream.next_layer(), message),
-      response);
+  const auto error =
+      co_await try_await(to.has_tls ? nova::exchange(stream, message, pace)
+                                    : nova::exchange(stream.next_layer(), message, pace),
+                         response);
   count_traffic();
   if (error) throw Error(Error::kUnknown, "{} has not answered: {}", to.authority, error->what());
   co_return response;

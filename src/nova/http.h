@@ -38,13 +38,19 @@ class HttpClient {
   // Throws Error::kFailed if the request was not sent, and Error::kUnknown if it may have been.
   Task<Response> send(Endpoint to, Request request);
 
-  // What all clients' calls have put on the wire since this was last asked, with packets' headers.
+  // While this is set, all clients read replies in small parts, and await it for each part's bytes
+  // on the wire. TCP's window keeps the server from sending more than a part ahead.
+  using AwaitRoom = std::function<Task<>(uint64_t bytes)>;
+  static void pace_replies(AwaitRoom await_room) { await_room_ = std::move(await_room); }
+
+  // What else their calls have put on the wire since this was last asked, with packets' headers.
   struct Traffic {
     uint64_t sent = 0, received = 0;
   };
   static Traffic take_traffic() { return std::exchange(traffic_, {}); }
 
  private:
+  static AwaitRoom await_room_;
   static Traffic traffic_;
   asio::ssl::context tls_{asio::ssl::context::tls_client};
 };

@@ -4,8 +4,9 @@ import contextlib
 import subprocess
 import threading
 import time
+from pathlib import Path
 
-from gangway_lab import linux
+from gangway_lab import libvirt_host, linux, processes
 from gangway_lab.breakpoints import Breakpoints
 from nova_lab import computes, controller, servers
 from nova_lab.api import NOVA, Api
@@ -89,7 +90,30 @@ def service_of(site, host):
 
 
 def strike(site, fault, name):
-    """Returns the function that mends it."""
+    """Proves that it has ended what it should. Returns the function that mends it."""
+    programs = {"nova-compute": "nova.cmd.compute", "libvirtd": "libvirtd", "gangwayd": "gangwayd"}
+    names_of = lambda pid: [Path(word).name for word in processes.arguments(pid)]
+    # By the host's own folder, so that this does not share a mistake with Site.kill().
+    own = site.lab.host(name).libvirt_run
+    there = [
+        pid
+        for pid in processes.descendants(1)
+        if libvirt_host.host_of(pid) == name and is_same_file(own, f"/proc/{pid}/root/run")
+    ]
+    before = {kind: [p for p in there if word in names_of(p)] for kind, word in programs.items()}
+    assert all(before.values()), before
+    mend = _strike(site, fault, name)
+    ended = {kind for kind, pids in before.items() if not any(map(processes.is_alive, pids))}
+    assert ended == (set(programs) if fault == "power" else {fault})
+    return mend
+
+
+def is_same_file(path, other):
+    with contextlib.suppress(OSError):  # a process may have ended
+        return path.samefile(other)
+
+
+def _strike(site, fault, name):
     (host,) = (each for each in site.computes() if each.name == name)
     if fault == "nova-compute":
         site.kill(host, "nova.cmd.compute")

@@ -1,7 +1,10 @@
-"""The parts of Nova's driver that need no Nova, against a scripted gangwayd."""
+"""Nova's driver without a cloud, against a scripted gangwayd."""
 
 import json
+import os
 import socket
+import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -9,6 +12,7 @@ import pytest
 from gangway_nova import agent
 from gangway_nova.agent import Agent, AgentError, Claim
 from gangway_nova.notes import Notes
+from nova_lab import cloud
 
 HANG_UP = b""
 
@@ -82,3 +86,14 @@ def test_only_whole_notes_outlast_a_restart(tmp_path):
     (tmp_path / "notes/third.partial").write_text("thr")
     assert Notes(tmp_path / "notes").all() == ["two"]
     assert (tmp_path / "notes").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.long
+def test_the_gate_and_the_repair_on_novas_own_records(tmp_path):
+    """In a process of its own, since Nova's packages replace some of this machine's."""
+    packages = cloud.unpack()
+    paths = {"PYTHONPATH": packages / "usr/lib/python3/dist-packages"}
+    paths["PYTHONPYCACHEPREFIX"] = packages / "bytecode"
+    cases = Path(__file__).with_name("driver_cases.py")
+    command = sys.executable, "-m", "pytest", "-qWignore", "--noconftest", "--basetemp", tmp_path
+    subprocess.run([*command, cases], env=os.environ | paths, check=True)

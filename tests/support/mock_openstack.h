@@ -50,9 +50,10 @@ class MockOpenStack {
   int logins = 0;
   std::map<std::string, Instance> instances;  // by UUID
   std::map<std::string, nova::ComputeService> services;
-  std::map<std::string, int64_t> vcpus;                    // of each host
-  std::map<std::string, std::vector<std::string>> traits;  // likewise
-  std::map<std::string, std::string> other_allocations;    // each one's host, by consumer
+  std::map<std::string, int64_t> vcpus;                        // of each host
+  std::map<std::string, std::vector<std::string>> traits;      // likewise
+  std::map<std::string, std::string> other_allocations;        // each one's host, by consumer
+  std::map<std::string, std::vector<std::string>> aggregates;  // their hosts
   std::vector<nova::ServerGroup> groups;
   int migrate_status = 202;  // it migrates whatever this is
   std::function<Task<>(std::string uuid)> on_migrate;
@@ -117,6 +118,11 @@ class MockOpenStack {
       }
       return {200, {{"migrations", list}}};
     }
+    if (words[1] == "os-aggregates") {
+      for (const auto& [name, hosts] : aggregates)
+        list.push_back({{"uuid", name}, {"hosts", hosts}});
+      return {200, {{"aggregates", list}}};
+    }
     if (words[1] == "os-server-groups") {  // one to a page
       if (const size_t i = std::stoul(words.back()); i < groups.size()) {
         list.push_back(
@@ -167,7 +173,8 @@ class MockOpenStack {
 
   Reply answer_about_server(const std::vector<std::string>& words, Json body) {
     const std::string& uuid = words[2];
-    if (!instances.contains(uuid)) return refusal(404, "Instance could not be found.");
+    if (!instances.contains(uuid) || instances[uuid].server.status == "DELETED")
+      return refusal(404, "Instance could not be found.");
     if (words.size() == 3) return {200, {{"server", describe(uuid)}}};
     if (words[3] == "os-instance-actions") {
       return {200, Json::parse(R"({

@@ -158,12 +158,16 @@ Task<> NovaClaims::end_if_withdrawn(std::string uuid) {
   };
   if (!is_due()) co_return;
   const uint64_t id = find(uuid)->claim.id();
+  const bool may_have_moved =
+      find(uuid)->may_have_been_used && find(uuid)->claim.state() == NovaClaim::READY;
   proto::NovaKeeper keeper;
-  if (find(uuid)->may_have_been_used && find(uuid)->claim.state() == NovaClaim::READY)
-    keeper = co_await host_.ask_ledger(uuid);
+  if (may_have_moved) keeper = co_await host_.ask_ledger(uuid);
   const Semaphore::Permit lock = co_await changing_.acquire();
-  if (is_due() && find(uuid)->claim.id() == id && !keeper.is_moving())
-    co_await decide(find(uuid)->claim, !keeper.moved_to().empty());
+  if (!is_due() || find(uuid)->claim.id() != id || keeper.is_moving()) co_return;
+  const bool has_moved = !keeper.moved_to().empty();
+  // The store may have lost the migration. Without a claim, the driver looks for the guest itself.
+  const bool is_unknown = may_have_moved && !has_moved && !keeper.is_migrating();
+  co_await (is_unknown ? remove(uuid) : decide(find(uuid)->claim, has_moved));
 }
 
 // ---- For the driver

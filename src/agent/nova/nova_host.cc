@@ -166,6 +166,7 @@ Task<Json> NovaHost::answer(Json call) {
   if (name == "poll") return poll(std::move(call));
   const std::string uuid = field(call, "instance");
   if (!ledger::is_uuid(uuid)) throw Error(Error::kInvalid, "the call's \"instance\" is no UUID");
+  if (name == "may_arrive") return may_arrive(uuid);
   return name == "may_start" ? may_start(uuid, call["host"])
                              : answer_about_migration(name, uuid, std::move(call));
 }
@@ -212,13 +213,22 @@ Task<Json> NovaHost::poll(Json call) {
   heard_ = now();
   set_driver_gone(false);
   co_await set_driver(std::move(driver));
-  Json finish = Json::array();
+  Json finish = Json::array(), deleted = Json::array();
   for (const auto& [uuid, request] : std::exchange(to_finish_, {})) {
+    if (request.is_deleted()) {
+      deleted.push_back(uuid);
+      continue;
+    }
     finish.push_back({{"instance", uuid},
                       {"migration", request.migration()},
                       {"outcome", request.has_moved() ? "moved" : "stayed"}});
   }
-  co_return Json{{"finish", finish}};
+  co_return Json{{"finish", finish}, {"deleted", deleted}};
+}
+
+Task<Json> NovaHost::may_arrive(std::string uuid) {
+  const proto::NovaKeeper keeper = co_await parts_.ledger.unfenced().nova_keeper(uuid);
+  co_return Json{{"allowed", !keeper.is_caller_cordoned()}};
 }
 
 Task<Json> NovaHost::may_start(std::string uuid, Json host_in_nova) {

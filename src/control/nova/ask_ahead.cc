@@ -15,6 +15,7 @@ constexpr size_t kAheadInRack = 16;
 constexpr size_t kLeastAheadOnHost = 2;
 constexpr Duration kAskAgain = 2s;
 constexpr int kRefusalsOfHost = 3;  // one may be an accident of Neutron's or Cinder's
+constexpr char kOfScheduler[] = "No valid host";
 
 proto::MoveRecord as_abort(const LeavingGuest& entry, const std::string& destination,
                            proto::MoveRecord::AbortCause cause, const std::string& reason) {
@@ -42,6 +43,11 @@ void note_refusal(DrainState& state, LeavingGuest& entry, const std::string& des
                      /*undisturbed=*/false);
   } else if (refusal.of == Refusal::kTheDestination) {
     const auto move = as_abort(entry, destination, proto::MoveRecord::NO_ROOM, refusal.reason);
+    // The search for a host that Nova's scheduler accepts is progress. RetryPolicy bounds it.
+    if (refusal.reason.find(kOfScheduler) != std::string::npos &&
+        !has(entry.retry.failed_hosts(), destination)) {
+      state.stall.restart(now());
+    }
     entry.note_abort(move, /*undisturbed=*/false);
     state.failing.note_decided(move, now());
     if (std::ranges::count(entry.retry.failed_hosts(), destination) >= kRefusalsOfHost)

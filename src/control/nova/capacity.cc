@@ -27,7 +27,8 @@ Task<> NovaCapacity::fetch_fleet() {
   TaskGroup calls;
   calls.start([&]() -> Task<> { services = co_await cloud_.services(); });
   calls.start([&]() -> Task<> { providers = co_await cloud_.providers(); });
-  calls.start([&]() -> Task<> { free = co_await cloud_.free_resources(); });
+  calls.start([&]() -> Task<> { with_memory = co_await cloud_.providers_with_memory(); });
+  calls.start([&]() -> Task<> { aggregates = co_await cloud_.aggregates(); });
   calls.start([&]() -> Task<> {
     groups = co_await cloud_.server_groups();
     group_of.clear();

@@ -22,10 +22,11 @@ class NovaCapacity {
   };
 
   std::string error;
-  Time fetched = Time::min();                            // just before the next four
-  std::map<std::string, nova::ComputeService> services;  // by Nova's name of a host
-  std::map<std::string, std::string> providers;          // by its node
-  std::map<std::string, nova::Resources> free;           // by provider
+  Time fetched = Time::min();                               // just before the next five
+  std::map<std::string, nova::ComputeService> services;     // by Nova's name of a host
+  std::map<std::string, std::string> providers;             // by its node
+  std::map<std::string, nova::Provider> with_memory;        // by provider
+  std::map<std::string, std::set<std::string>> aggregates;  // by Nova's name of a host
   std::vector<nova::ServerGroup> groups;
   std::map<std::string, size_t> group_of;  // by member
   std::map<std::string, Source> sources;   // by host

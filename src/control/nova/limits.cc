@@ -108,14 +108,57 @@ bool NovaLimits::must_stay_in(const std::string& zone) {
   return usable_zones_->contains(zone);
 }
 
+const nova::Provider& NovaLimits::provider_of(const std::string& host) const {
+  const NovaCapacity& known = cluster_.nova->capacity;
+  return value_at(known.with_memory,
+                  value_at(known.providers, cluster_.inventory.listing(host).nova.node()));
+}
+
+// A trait that no host has may be that of another provider, such as shared storage.
+std::string NovaLimits::why_unfit(const nova::Server& server, const std::string& zone,
+                                  const std::string& host) {
+  if (zone_of(host) != zone && must_stay_in(zone))
+    return "is in another availability zone (to try that, give --to only its racks)";
+  for (const auto& [trait, is_required] : server.traits) {
+    if (provider_of(host).traits.contains(trait) == is_required) continue;
+    const auto [is_of_hosts, is_new] = is_trait_of_hosts_.try_emplace(trait);
+    if (is_new) {
+      for (const auto& [uuid, provider] : cluster_.nova->capacity.with_memory)
+        is_of_hosts->second |= provider.traits.contains(trait);
+    }
+    if (!is_of_hosts->second) continue;
+    return fmt::format("{} the trait {}, which its flavor {}", is_required ? "lacks" : "has",
+                       excerpt(trait), is_required ? "requires" : "forbids");
+  }
+  return "";
+}
+
+// Nova does not publish its scheduler's other rules, but they go by aggregates and traits. So after
+// a refusal, a host that differs in those is tried next.
+void NovaLimits::suspect_hosts_alike(Problem& problem, const Numbering& hosts) const {
+  const auto kind_of = [&](int host) {
+    const std::string& name = cluster_.inventory.listing(hosts.name(host)).nova.host();
+    return std::tie(value_at(cluster_.nova->capacity.aggregates, name),
+                    provider_of(hosts.name(host)).traits);
+  };
+  std::vector<int>& failed_on = problem.movers.back().failed_on;
+  const std::set failed(failed_on.begin(), failed_on.end());
+  for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+    if (std::ranges::any_of(failed, [&](int other) { return kind_of(other) == kind_of(host); }))
+      failed_on.push_back(host);
+  }
+}
+
 void NovaLimits::add_to(Problem& problem, const Numbering& hosts, const proto::GuestRecord& guest) {
   if (!ledger::has_driver(guest.definition())) return;
   may_count_twice_ = !cluster_.nova->migrations().empty();
   Problem::Mover& mover = problem.movers.back();
   const NovaMigration* prepared =
       is_prepared_for(guest) ? cluster_.nova->migration_of(guest.definition().name()) : nullptr;
+  const std::string& uuid = guest.definition().libvirt().uuid();
+  const NovaCapacity::Source& source = value_at(cluster_.nova->capacity.sources, guest.owner());
+  const nova::Server& server = value_at(source.servers, uuid);
   const std::string& zone = zone_of(guest.owner());
-  const bool stays_in_zone = must_stay_in(zone);
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
     const std::string& name = hosts.name(host);
     if (prepared != nullptr) {
@@ -123,16 +166,15 @@ void NovaLimits::add_to(Problem& problem, const Numbering& hosts, const proto::G
     } else if (!refusal_by(name).reason.empty()) {
       closed_.try_emplace(host, refusal_by(name));
       mover.avoid.push_back(host);
-    } else if (stays_in_zone && zone_of(name) != zone) {
-      other_zones_[problem.movers.size() - 1].push_back(host);
+    } else if (const std::string why = why_unfit(server, zone, name); !why.empty()) {
+      unfit_[problem.movers.size() - 1][why].push_back(host);
       mover.avoid.push_back(host);
     }
   }
   std::ranges::sort(mover.avoid);
   if (prepared != nullptr) return;  // it has its place in Placement and in its group
-  const std::string& uuid = guest.definition().libvirt().uuid();
-  const auto& allocations = value_at(cluster_.nova->capacity.sources, guest.owner()).allocations;
-  for (const auto& [name, amount] : value_at(allocations, uuid))
+  suspect_hosts_alike(problem, hosts);
+  for (const auto& [name, amount] : value_at(source.allocations, uuid))
     mover.takes[add_resource(problem, hosts, name)] = amount;
   add_group(problem, hosts, uuid);
 }
@@ -144,9 +186,7 @@ int NovaLimits::add_resource(Problem& problem, const Numbering& hosts, const std
   problem.usual_stocks.push_back(0);
   const NovaCapacity& known = cluster_.nova->capacity;
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
-    const std::string& node = cluster_.inventory.listing(hosts.name(host)).nova.node();
-    problem.hosts[host].stocks[stock] =
-        value_at(value_at(known.free, value_at(known.providers, node)), name);
+    problem.hosts[host].stocks[stock] = value_at(provider_of(hosts.name(host)).free, name);
   }
   for (const auto& [guest, migration] : cluster_.nova->migrations()) {
     const int host = hosts.find(migration->record.destination());
@@ -192,8 +232,10 @@ NovaLimits::Refusal NovaLimits::why_full(const Problem& problem,
   Names reasons;
   bool may_pass = may_count_twice_;
   for (const int host : hosts) {
-    if (std::ranges::binary_search(value_at(other_zones_, mover), host)) {
-      reasons.insert("is in another availability zone (to try that, give --to only its racks)");
+    const auto& unfit = value_at(unfit_, mover);
+    const auto has_it = [&](auto& each) { return std::ranges::binary_search(each.second, host); };
+    if (const auto found = std::ranges::find_if(unfit, has_it); found != unfit.end()) {
+      reasons.insert(found->first);
       continue;
     }
     const auto closed = closed_.find(host);

@@ -29,6 +29,10 @@ class NovaLimits {
   const Refusal& refusal_by(const std::string& host);
   const std::string& zone_of(const std::string& host) const;
   bool must_stay_in(const std::string& zone);
+  const nova::Provider& provider_of(const std::string& host) const;
+  std::string why_unfit(const nova::Server& server, const std::string& zone,
+                        const std::string& host);
+  void suspect_hosts_alike(placement::Problem& problem, const Numbering& hosts) const;
   bool has_namesake(const std::string& host);
   bool is_prepared_for(const proto::GuestRecord& guest) const;
   int add_resource(placement::Problem& problem, const Numbering& hosts, const std::string& name);
@@ -42,8 +46,8 @@ class NovaLimits {
   std::map<int, Refusal> closed_;            // the same, by its number in the problem
   bool may_count_twice_ = false;             // a migration that Placement has, or that is ending
   std::optional<Names> with_namesakes_;
-  std::map<int, std::vector<int>>
-      other_zones_;  // by mover: the hosts there, if it must stay in its own
+  std::map<int, std::map<std::string, std::vector<int>>> unfit_;  // hosts, by mover and reason
+  std::map<std::string, bool> is_trait_of_hosts_;
   Numbering stocks_;
   std::vector<std::string> lacks_;  // by stock: what a host has when that is used up
 };

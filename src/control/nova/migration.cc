@@ -1,5 +1,6 @@
 #include "control/nova/migration.h"
 
+#include "control/inventory/holders.h"
 #include "ledger/server/nova_keeper.h"
 
 namespace gangway::control {
@@ -50,6 +51,8 @@ std::string NovaMigration::awaited() const {
   if (!error_.empty()) return fmt::format("an answer ({})", error_);
   if (is_ready()) return fmt::format("{} to move it", record.source());
   if (is_wanted()) return "Nova to prepare " + record.destination();
+  if (facts_.may_run_although_deleted)
+    return fmt::format("nova-compute on {} to end it, since it has been deleted", keeper());
   if (first_finish_)
     return fmt::format("nova-compute on {} to end its migration", record.destination());
   return fmt::format("nova-compute on {} to end its migration{}", record.source(),
@@ -147,16 +150,13 @@ Task<bool> NovaMigration::take_a_step() {
 
   co_await look_at_nova();
   next_look_ = now() + (is_ready() ? kLookWhileReady : kLookWhilePreparing);
-  co_await cluster_.ledger.cache.catch_up();
-  const proto::NovaKeeper keeper = ledger::keeper_of(cluster_.ledger, stored);
-  facts_.is_moving = keeper.is_moving();
-  facts_.has_moved = !keeper.moved_to().empty();
-  facts_.is_source_off = silence && is_off(cluster_, record.source());
+  co_await find_guest(/*is_source_silent=*/silence.has_value());
   facts_.is_old = now() > began + kOldAge;
   facts_.has_asked_to_finish = first_finish_.has_value();
   facts_.has_tried_to_mend = first_finish_ && now() > *first_finish_ + kTimeToMend;
   const NovaStep step = next_step(record, facts_);
-  if (step == NovaStep::kWait) co_return false;
+  if (step == NovaStep::kEndGuest) co_await have_guest_ended();
+  if (step == NovaStep::kWait || step == NovaStep::kEndGuest) co_return false;
   if (refusal_.of == Refusal::kNothing && !facts_.is_withdrawn && ready_at_ == Time::max() &&
       !facts_.has_moved && !facts_.is_source_off && facts_.server && facts_.migration &&
       facts_.migration->status != "cancelled") {
@@ -218,6 +218,37 @@ Task<> NovaMigration::look_at_nova() {
     return each.id > after && each.source == record.nova_source();
   });
   facts_.migration = own != all.end() ? std::optional(*own) : std::nullopt;
+}
+
+Task<> NovaMigration::find_guest(bool is_source_silent) {
+  co_await cluster_.ledger.cache.catch_up();
+  const proto::NovaKeeper known =
+      ledger::keeper_of(cluster_.ledger, value_at(cluster_.ledger.nova.all(), uuid).record);
+  facts_.is_moving = known.is_moving();
+  facts_.has_moved = !known.moved_to().empty();
+  facts_.is_source_off = is_source_silent && is_off(cluster_, record.source());
+  facts_.may_run_although_deleted = false;
+  if (facts_.is_moving) co_return;
+  // An accepted store may have lost the move. A source that lives knows that by itself.
+  if (!known.has_verdict() && !facts_.has_moved && facts_.is_source_off &&
+      !is_off(cluster_, record.destination())) {
+    const auto listing = (co_await ask_host(cluster_, record.destination())).listing;
+    facts_.is_moving = !listing || fence_of(*listing, uuid) != nullptr;
+    facts_.has_moved = !facts_.is_moving && listing->domains.contains(uuid);
+  }
+  if (facts_.is_moving || (facts_.server && facts_.server->status != "SOFT_DELETED") ||
+      is_off(cluster_, keeper())) {
+    co_return;
+  }
+  const auto listing = (co_await ask_host(cluster_, keeper())).listing;
+  facts_.may_run_although_deleted = !listing || listing->has_process_of(uuid);
+}
+
+Task<> NovaMigration::have_guest_ended() {
+  proto::FinishNovaMigration request;
+  request.set_uuid(uuid);
+  request.set_is_deleted(true);
+  co_await call<proto::Done>(keeper(), request);
 }
 
 Task<> NovaMigration::have_destination_finish() {

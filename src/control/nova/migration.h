@@ -39,6 +39,11 @@ class NovaMigration {
   Task<bool> take_a_step();
   Task<> tell_source(proto::ChangeNovaClaim::Action action, bool waits);
   Task<> look_at_nova();
+  Task<> find_guest(bool is_source_silent);
+  const std::string& keeper() const {
+    return facts_.has_moved ? record.destination() : record.source();
+  }
+  Task<> have_guest_ended();
   Task<> have_destination_finish();
   Task<> close();
   Task<> change_record(std::optional<proto::NovaMigration> changed, std::string notice = "");

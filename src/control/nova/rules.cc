@@ -25,6 +25,7 @@ bool does_nova_agree(const proto::NovaMigration& record, const NovaFacts& facts)
 NovaStep next_step(const proto::NovaMigration& record, const NovaFacts& facts) {
   const NovaClaim::State claim = facts.claim.value_or(NovaClaim::NONE);
   const bool is_undecided = claim != NovaClaim::NONE && claim < NovaClaim::MOVED;
+  if (facts.may_run_although_deleted && !is_undecided) return NovaStep::kEndGuest;
   if (!does_nova_agree(record, facts)) {
     // A source's driver that lives must be left to finish, or the two would undo each other's work.
     const bool is_orphan =

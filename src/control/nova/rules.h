@@ -21,17 +21,20 @@ struct NovaFacts {
   std::optional<nova::Server> server;  // nothing if it has been deleted
   std::optional<nova::Migration> migration;
 
-  // From the ledger, after all the others.
+  // From the ledger, after those.
   bool is_source_off = false;
   bool is_moving = false;
   bool has_moved = false;
+
+  bool may_run_although_deleted = false;  // from the host that has the guest
 };
 
 enum class NovaStep {
   kWait,
-  kCancel,   // Nova has ended the migration, so no move may go on with it
-  kRelease,  // the source's claim, which no migration will reach
-  kFinish,   // have the destination do that
+  kCancel,    // Nova has ended the migration, so no move may go on with it
+  kRelease,   // the source's claim, which no migration will reach
+  kFinish,    // have the destination do that
+  kEndGuest,  // Nova tells nobody of a deletion while it takes the source for dead
   kClose,
 };
 

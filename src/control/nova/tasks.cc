@@ -25,6 +25,8 @@ Task<std::string> find_task(nova::Cloud& cloud, std::string host, std::string pr
     }
     if (server && (!server->task.empty() || server->status == "BUILD"))
       co_return fmt::format("{} ({})", uuid, server->task.empty() ? "building" : server->task);
+    if (server && server->status == "VERIFY_RESIZE")
+      co_return uuid + " (its resize is not confirmed)";
   }
   co_return "";
 }

@@ -18,16 +18,23 @@ proto::NovaKeeper keeper_of(const Ledger& ledger, const proto::NovaMigration& mi
       has_moved = has_moved.value_or(false) || move.domain().keeper() == migration.destination();
     }
   }
+  keeper.set_has_verdict(has_moved.has_value());
   if (has_moved.value_or(migration.has_moved())) keeper.set_moved_to(migration.destination());
   return keeper;
 }
 
 Task<proto::NovaKeeper> nova_keeper(Ledger& ledger, const proto::AskNovaKeeper& request,
-                                    const net::Identity& /*caller*/) {
+                                    const net::Identity& caller) {
   co_await ledger.cache.catch_up();
   ledger.nova.require_readable(request.uuid());
   const proto::NovaMigration* migration = ledger.nova.find(request.uuid());
-  co_return migration != nullptr ? keeper_of(ledger, *migration) : proto::NovaKeeper();
+  auto keeper = migration != nullptr ? keeper_of(ledger, *migration) : proto::NovaKeeper();
+  for (const std::string& name : {caller.name, caller.rack}) {
+    ledger.places.require_readable(name);
+    const proto::PlaceRecord* place = ledger.places.find(name);
+    if (place != nullptr && place->cordoned()) keeper.set_is_caller_cordoned(true);
+  }
+  co_return keeper;
 }
 
 }  // namespace gangway::ledger

@@ -3,7 +3,7 @@
 #include "agent/nova/claims.h"
 #include "control/controllers/record_gc.h"
 #include "control/nova/hooks.h"
-#include "control/nova/rules.h"
+#include "control/nova/nova.h"
 #include "control/reconciler.h"
 #include "fixture.h"
 #include "ledger/rules/domains.h"
@@ -62,8 +62,9 @@ class NovaTest : public CoordinatorTest {
         net::Allow::kControl,
         [&claims = claims_](auto& change, auto&) { return claims.change(change); });
     router.on<proto::FinishNovaMigration>(
-        net::Allow::kControl, [asked = to_finish_](auto& request, auto&) -> Task<proto::Done> {
-          *asked = request;
+        net::Allow::kControl,
+        [asked = to_finish_, host](auto& request, auto&) -> Task<proto::Done> {
+          *asked = {request, host, asked->count + 1};
           co_return proto::Done();
         });
   }
@@ -121,8 +122,12 @@ class NovaTest : public CoordinatorTest {
   MockOpenStack& mock_ = StoreCluster::forever<MockOpenStack>();
   agent::NovaClaims& claims_ = StoreCluster::forever<agent::NovaClaims>(
       scratch_ / "", agent::NovaClaims::Host{[](auto&) { return false; }});
-  std::shared_ptr<proto::FinishNovaMigration> to_finish_ =
-      std::make_shared<proto::FinishNovaMigration>();
+  struct Asked {
+    proto::FinishNovaMigration request;  // the latest
+    std::string host;
+    int count = 0;
+  };
+  std::shared_ptr<Asked> to_finish_ = std::make_shared<Asked>();
   std::shared_ptr<int> migrating_ = std::make_shared<int>();
   Names refusing_;
   bool holds_preparation_ = false, holds_completion_ = false, is_driver_dead_ = false;
@@ -186,7 +191,7 @@ TEST_F(NovaTest, IsNotSafeWhileNovaMayStartAnInstanceThere) {
                                          {there, "REBUILD", "rebuilding"},
                                          {"", "SHELVED_OFFLOADED", "unshelving"}};
     const nova::Server stopped{here, "SHUTOFF"}, away{there, "ACTIVE"},
-        reverting{there, "REVERT_RESIZE", "resize_reverting"};
+        reverting{there, "REVERT_RESIZE", "resize_reverting"}, resized{there, "VERIFY_RESIZE"};
     mock_.other_allocations = {{kUuid, here}, {"leaked", here}};
     for (const nova::Server& server : busy)
       EXPECT_THAT(co_await why_not(server), HasSubstr(kUuid)) << server.status;
@@ -196,6 +201,7 @@ TEST_F(NovaTest, IsNotSafeWhileNovaMayStartAnInstanceThere) {
     instance().migrations = {{1, "resize", here, "reverting"}};
     mock_.other_allocations = {{"resize", here}};
     EXPECT_THAT(co_await why_not(reverting), HasSubstr(kUuid));
+    EXPECT_THAT(co_await why_not(resized), HasSubstr("resize is not confirmed"));
     mock_.token = mock_.password = "changed";
     EXPECT_THAT(co_await why_not(away), HasSubstr("OpenStack to say what needs " + kSource));
   });
@@ -258,11 +264,11 @@ TEST_F(NovaTest, HasTheDestinationFinishOnceTheSourceIsKnownToBeOff) {
     co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
     co_await racks_->add_libvirt(kSource);  // its address no longer answers
     co_await go_away(kSource);
-    EXPECT_EQ(to_finish_->uuid(), "");
+    EXPECT_EQ(to_finish_->request.uuid(), "");
     co_await confirm_off(kSource);
-    co_await eventually([&] { return to_finish_->uuid() == kUuid; });
-    EXPECT_TRUE(to_finish_->has_moved());
-    EXPECT_EQ(to_finish_->migration(), instance().migrations[0].uuid);
+    co_await eventually([&] { return to_finish_->request.uuid() == kUuid; });
+    EXPECT_TRUE(to_finish_->request.has_moved());
+    EXPECT_EQ(to_finish_->request.migration(), instance().migrations[0].uuid);
     EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
 
     const std::string destination = *verdicts().begin();
@@ -270,11 +276,47 @@ TEST_F(NovaTest, HasTheDestinationFinishOnceTheSourceIsKnownToBeOff) {
     co_await go_away(destination);
     co_await confirm_off(destination);
     co_await depose();
-    to_finish_->Clear();
-    co_await eventually([&] { return to_finish_->has_moved(); });  // by a third host
+    to_finish_->request.Clear();
+    co_await eventually([&] { return to_finish_->request.has_moved(); });  // by a third host
     instance().server = {instance().destination, "ACTIVE"};
     instance().migrations[0].status = "completed";
     co_await eventually([&] { return control_->ledger.nova.all().empty(); });
+  });
+}
+
+class NovaDeletionTest : public NovaTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsDeferred, NovaDeletionTest, testing::Bool());
+
+// Nova tells no host of a deletion while it takes the instance's host for dead.
+TEST_P(NovaDeletionTest, HasTheGuestEndedWhereItHasMoved) {
+  test(1, [&]() -> Task<> {
+    holds_completion_ = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    instance().server = {in_nova(kSource), GetParam() ? "SOFT_DELETED" : "DELETED"};
+    holds_completion_ = false;
+    const auto is_closed = [&] { return control_->ledger.nova.all().empty(); };
+    co_await eventually([&] { return to_finish_->count > 1 || is_closed(); });
+    EXPECT_FALSE(is_closed());
+    EXPECT_EQ(in_nova(to_finish_->host), instance().destination);
+    EXPECT_TRUE(to_finish_->request.is_deleted());
+    racks_->libvirt(*verdicts().begin()).domains.clear();
+    co_await eventually(is_closed);
+  });
+}
+
+TEST_F(NovaTest, AMoveThatTheStoreHasLostIsNotTakenForOneThatFailed) {
+  test(1, [&]() -> Task<> {
+    racks_->hold_orders = true;
+    co_await start(request("r3", "r2"));
+    co_await eventually([&] { return !racks_->held_orders.empty(); });
+    racks_->start_domain(control_->ledger.nova.find(kUuid)->destination(), "i1", 1, kGuest);
+    co_await racks_->add_libvirt(kSource);  // its address no longer answers
+    co_await go_away(kSource);
+    co_await confirm_off(kSource);
+    co_await eventually([&] { return to_finish_->count > 0; });
+    EXPECT_TRUE(to_finish_->request.has_moved());
+    EXPECT_EQ(in_nova((co_await keeper()).moved_to()), instance().destination);
   });
 }
 
@@ -347,17 +389,51 @@ TEST_F(NovaTest, PlansKeepToPlacementAndServerGroups) {
   });
 }
 
-// Both expectations fail: see docs/known-issues.md.
-TEST_F(NovaTest, KnownIssuePlansIgnoreSoftGroupsAndTraits) {
+// The expectation fails: see docs/known-issues.md.
+TEST_F(NovaTest, KnownIssuePlansIgnoreSoftGroups) {
   test(2, [&]() -> Task<> {
     mock_.groups = {{"db", "soft-affinity", 1, {kUuid, SimulatedRacks::uuid(2)}}};
-    auto fates = co_await plan();
+    const auto fates = co_await plan();
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*fates.begin(), *fates.rbegin()), kSecond);
-    mock_.groups.clear();
+  });
+}
+
+TEST_F(NovaTest, PlansKeepToTheTraitsOfAFlavor) {
+  test(2, [&]() -> Task<> {
+    using testing::Each;
+    const auto demand = [&](const std::string& trait, const char* how) {
+      for (auto& [uuid, each] : mock_.instances) each.extra_specs = {{"trait:" + trait, how}};
+      cluster().nova->capacity.sources.clear();
+    };
     mock_.traits[in_nova(kFirst)] = {"CUSTOM_FAST"};
-    for (auto& [uuid, each] : mock_.instances) each.extra_specs["trait:CUSTOM_FAST"] = "required";
-    fates = co_await plan();
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fates, testing::Each(kFirst)), kSecond);
+    demand("CUSTOM_FAST", "required");
+    EXPECT_THAT(co_await plan(), Each(kFirst));
+    demand("CUSTOM_OF_SHARED_STORAGE", "required");
+    EXPECT_THAT(co_await plan(), testing::UnorderedElementsAre(kFirst, kSecond));
+    demand("CUSTOM_FAST", "forbidden");
+    EXPECT_THAT(co_await plan(), Each(kSecond));
+    mock_.traits[in_nova(kSecond)] = {"CUSTOM_FAST"};
+    EXPECT_THAT(co_await plan(), Each(HasSubstr("the trait CUSTOM_FAST, which its flavor")));
+  });
+}
+
+TEST_F(NovaTest, ARefusalCountsForAllHostsOfTheSameAggregatesAndTraits) {
+  test(1, [&]() -> Task<> {
+    co_await racks_->add_rack("r4", 12, 64 * kGuest);
+    const std::string fitting = "r4-h09";
+    const Names added = cluster().records.hosts_in("r4");
+    for (const std::string& host : added) {
+      mock_.services[in_nova(host)].is_up = true;
+      mock_.vcpus[in_nova(host)] = 8;
+      if (host != fitting) refusing_.insert(in_nova(host));
+      if (host < fitting) mock_.aggregates["others"].push_back(in_nova(host));
+      if (host > fitting) mock_.traits[in_nova(host)] = {"CUSTOM_OLD"};
+      co_await add_compute_host(host);
+    }
+    for (const std::string& host : added)
+      co_await eventually([&] { return !cluster().inventory.listing(host).nova.host().empty(); });
+    EXPECT_TRUE((co_await drain("r3", "r4")).safe_to_switch_off());
+    EXPECT_LE(instance().migrations.size(), 3);
   });
 }
 

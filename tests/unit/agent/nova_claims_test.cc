@@ -127,6 +127,14 @@ TEST_F(NovaClaimsTest, AsksTheLedgerIfItsFilesAreLost) {
   EXPECT_EQ(state(), NovaClaim::MOVED);
 }
 
+TEST_F(NovaClaimsTest, HasNoOutcomeIfTheLedgerDoesNotKnowItsMigration) {
+  prepare();
+  take();
+  keeper_.emplace();
+  lapse();
+  EXPECT_EQ(state(), NovaClaim::NONE);
+}
+
 TEST(NovaNeeds, APlanAsksOnlyForWhatNovaDoesNotPrepare) {
   proto::GuestDefinition guest;
   guest.set_tenant("p");

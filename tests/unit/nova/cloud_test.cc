@@ -61,6 +61,25 @@ TEST_F(NovaClient, CountsEachCallsBytesOnceForTheCap) {
   EXPECT_EQ(HttpClient::take_traffic().sent, 0);
 }
 
+TEST_F(NovaClient, ALongReplyCrossesOnlyAsRoomIsGranted) {
+  MockOpenStack& mock = with_tls("127.0.0.1");
+  CloudSettings settings = mock.settings(scratch_);
+  settings.ca_file = scratch_ / "pki/ca.pem";
+  mock.services["h1"].reason = std::string(1'000'000, 'x');
+  uint64_t total = 0, most_ahead = 0;
+  HttpClient::take_traffic();
+  HttpClient::pace_replies([&](uint64_t bytes) -> Task<> {
+    total += bytes;
+    most_ahead = std::max(most_ahead, bytes);
+    co_await sleep(1ms);  // in which the server sends all that it may
+  });
+  EXPECT_NO_THROW(calling(settings)());
+  HttpClient::pace_replies(nullptr);
+  EXPECT_GT(total, 1'000'000);
+  EXPECT_LT(most_ahead, 64 * kKiB);
+  EXPECT_LT(HttpClient::take_traffic().received, 10'000);
+}
+
 TEST_F(NovaClient, LogsInWithAnApplicationCredential) {
   CloudSettings settings = mock_.settings(scratch_);
   settings.application_credential = "id";

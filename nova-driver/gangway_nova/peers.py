@@ -1,0 +1,46 @@
+"""Reaches the nova-compute of another host through Nova's own queue, and so without Gangway."""
+
+import logging
+from typing import Any
+
+from nova import context as contexts
+from nova import objects
+from nova.compute import power_state
+from nova.compute.manager import ComputeManager
+
+_QUESTION = "gangway_runs_guest"
+_ANSWER_SECONDS = 30
+
+_log = logging.getLogger(__name__)
+
+
+def client(manager: ComputeManager, context: contexts.RequestContext, host: str) -> Any:
+    routed = manager.compute_rpcapi.router.client(context)
+    return routed.prepare(server=host, version=manager.target.version, version_cap=None)
+
+
+def answer_questions(manager: ComputeManager) -> None:
+    def answer(context: contexts.RequestContext, instance: objects.Instance) -> bool:
+        state = manager._get_power_state(instance)
+        return state not in (power_state.NOSTATE, power_state.SHUTDOWN)
+
+    setattr(manager, _QUESTION, answer)
+
+
+def runs_guest(manager: ComputeManager, host: str, instance: objects.Instance) -> bool | None:
+    """None if that host does not say. Whoever forces a service down vouches that its host is off."""
+    context = contexts.get_admin_context()
+    services = objects.ServiceList.get_by_host(context, host)
+    service = next((each for each in services if each.binary == "nova-compute"), None)
+    if not service or service.forced_down:
+        return False
+    if not manager.servicegroup_api.service_is_up(service):
+        return None
+    try:
+        there = client(manager, context, host).prepare(timeout=_ANSWER_SECONDS)
+        return there.call(context, _QUESTION, instance=instance)
+    except Exception as error:
+        if getattr(error, "exc_type", "") == "NoSuchMethod":
+            return False  # Gangway moves nothing to a host without its driver
+        _log.warning("%s does not say whether it runs %s: %r", host, instance.uuid, error)
+        return None

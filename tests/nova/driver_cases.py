@@ -1,0 +1,277 @@
+"""The driver's gate, repair and refusals. test_driver.py runs these with Nova's packages."""
+
+import threading
+from types import SimpleNamespace
+from unittest.mock import ANY, MagicMock
+
+import pytest
+from gangway_nova import entries
+from nova import exception, objects
+from small_nova import PATIENCE, SmallNova, database, in_background
+
+ALLOWED = {"allowed": True, "reason": ""}
+
+
+@pytest.fixture
+def nova(tmp_path, monkeypatch):
+    return SmallNova(tmp_path, monkeypatch.setattr)
+
+
+def order_in_mid_move(nova, name, outcome, task):
+    """The move has its outcome only once the order has begun to wait for it."""
+    migration, has_aborted = nova.migration("running"), threading.Event()
+    nova.neutron.bindings["there"] = "INACTIVE"
+    nova.start_with_note(migration)
+    nova.gangwayd = {"abort": has_aborted.set, "wait": {"state": outcome}}
+    order = in_background(
+        getattr(nova.manager, name), nova.context, instance=nova.change(task_state=task)
+    )
+    order.add_done_callback(lambda _: has_aborted.set())
+    assert has_aborted.wait(PATIENCE) and not order.done()
+    nova.run_spawned()
+    order.result(PATIENCE)
+    return nova.status(migration)
+
+
+def evacuate(nova):
+    nova.driver.instance_exists(nova.change(task_state="rebuilding"))
+
+
+def refused(text):
+    return pytest.raises(exception.NovaException, match=text)
+
+
+# ---- The gate
+
+
+@pytest.mark.parametrize(
+    "name, task", [("soft_delete_instance", "soft-deleting"), ("rebuild_instance", "rebuilding")]
+)
+def test_an_order_follows_a_guest_that_moves(nova, name, task):
+    assert order_in_mid_move(nova, name, "moved", task) == "completed"
+    getattr(nova.own, name).assert_not_called()
+    assert nova.queue.prepare.call_args.kwargs["server"] == "there"
+    nova.queue.cast.assert_called_once_with(ANY, name, instance=ANY)
+    assert nova.neutron.bindings == {"there": "ACTIVE"}
+
+
+def test_a_rebuild_and_the_end_of_a_move_do_not_wait_for_each_other(nova):
+    assert order_in_mid_move(nova, "rebuild_instance", "cancelled", "rebuilding") == "cancelled"
+    nova.own.rebuild_instance.assert_called_once()
+    assert nova.neutron.bindings == {"here": "ACTIVE"}
+
+
+@pytest.mark.parametrize("status, is_obeyed", [("error", False), ("accepted", True)])
+def test_an_old_order_does_not_reopen_a_migration(nova, status, is_obeyed):
+    nova.start()
+    migration = nova.migration(status)
+    nova.manager.live_migration(nova.context, instance=nova.instance(), migration=migration)
+    assert nova.own.live_migration.called == is_obeyed
+
+
+def test_an_instances_own_host_is_neither_prepared_nor_rolled_back(nova):
+    nova.start()
+    with refused("come here in another way"):
+        nova.manager.pre_live_migration(nova.context, instance=nova.instance())
+    for host in ("here", "there"):
+        for name in entries.UNDOINGS:
+            getattr(nova.manager, name)(nova.context, instance=nova.change(host=host))
+            assert getattr(nova.own, name).called == (host == "there")
+
+
+def test_a_migration_that_has_ended_needs_no_gangwayd(nova):
+    nova.start_with_note(nova.migration("running"))
+    nova.gangwayd = {"wait": {"state": "stayed"}}
+    nova.run_spawned()
+    nova.manager.start_instance(nova.context, instance=nova.instance())
+    nova.driver._hard_reboot(nova.context, nova.instance())
+    assert nova.own.start_instance.called and nova.own._hard_reboot.called
+
+
+# ---- The repair
+
+
+def finish(nova, migration, outcome):
+    nova.poll(finish=[{"instance": nova.uuid, "migration": migration.uuid, "outcome": outcome}])
+
+
+@pytest.mark.parametrize("is_overtaken", [True, False])
+def test_a_late_repair_leaves_a_later_migrations_attachment(nova, is_overtaken):
+    def list_attachments(search_opts):
+        if is_overtaken:
+            nova.migration("preparing", "here", "third")
+        return [SimpleNamespace(id=id, volume_id="v", instance=nova.uuid) for id in (own, "other")]
+
+    own = "5a2c6a52-50a3-4bb7-a7f4-d3f0cf6f8a11"
+    volume = {"volume_id": "v", "attachment_id": own, "destination_type": "volume"}
+    objects.BlockDeviceMapping(nova.context, instance_uuid=nova.uuid, **volume).create()
+    nova.cinder.attachments.list = list_attachments
+    nova.cinder.volumes.get().attachments = [{"attachment_id": own, "host_name": "here"}]
+    nova.start()
+    finish(nova, nova.migration("completed", "there", "here"), "moved")
+    deleted = [each.args[1] for each in nova.own.volume_api.attachment_delete.call_args_list]
+    assert deleted == ([] if is_overtaken else ["other"])
+
+
+def test_a_returned_instance_gets_its_port_back_before_the_rollback(nova):
+    port = nova.neutron
+    port.bindings = {"here": "INACTIVE", "there": "ACTIVE"}
+    nova.own.network_api.migrate_instance_start = lambda _, __, to: port.activate_port_binding(
+        "port", to.dest_compute
+    )
+    nova.own._rollback_live_migration.side_effect = lambda *_, **__: port.bindings.pop("there")
+    nova.start_with_note(nova.migration("running"))
+    nova.gangwayd = {"wait": {"state": "stayed"}}
+    nova.run_spawned()
+    assert port.bindings == {"here": "ACTIVE"}
+
+
+def test_a_lost_sources_accepted_migration_is_ended(nova):
+    nova.change(host="there", task_state="migrating")
+    migration = nova.migration("accepted", "there", "here")
+    nova.start()
+    finish(nova, migration, "stayed")
+    assert (nova.status(migration), nova.instance().task_state) == ("error", None)
+
+
+def archive(nova):
+    with database.context_manager.writer.using(nova.context) as session:
+        for table in ("migrations", "instances"):
+            session.execute(f"DELETE FROM {table}")
+
+
+def test_a_claim_ends_although_its_migration_was_archived(nova):
+    nova.start_with_note(nova.migration("running"))
+    archive(nova)
+    nova.gangwayd = {"wait": {"state": "stayed"}, "end": MagicMock()}
+    nova.run_spawned()
+    nova.run_spawned()
+    assert nova.gangwayd["end"].called and not nova.driver._notes.all()
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_an_old_note_does_not_unplug_a_guest_that_has_come_back(nova, is_back):
+    nova.start_with_note(nova.migration("completed"))
+    nova.migration("completed", "there", "here" if is_back else "third")
+    nova.domains = [nova.uuid] * is_back
+    nova.gangwayd = {"wait": {"state": "moved"}}
+    nova.run_spawned()
+    assert nova.own.post_live_migration_at_source.called != is_back
+
+
+def fail_preparation(nova):
+    nova.claim.touch()
+    nova.neutron.bindings["there"] = "INACTIVE"
+    return nova.change(task_state="migrating"), nova.migration("error")
+
+
+def test_the_repair_of_a_failed_preparation_outlasts_neutron(nova):
+    nova.start()
+    instance, migration = fail_preparation(nova)
+    nova.own._do_live_migration.side_effect = exception.MigrationError(reason="no Neutron")
+    nova.neutron.list_ports = MagicMock(side_effect=[OSError, nova.neutron.list_ports(nova.uuid)])
+    with refused("no Neutron"):
+        nova.manager._do_live_migration(nova.context, "there", instance, False, migration, None)
+    assert (nova.instance().task_state, nova.neutron.bindings) == (None, {"here": "ACTIVE"})
+
+
+def test_the_repair_of_a_failed_preparation_outlasts_a_restart(nova):
+    fail_preparation(nova)
+    nova.start()
+    nova.run_spawned()
+    assert (nova.instance().task_state, nova.neutron.bindings) == (None, {"here": "ACTIVE"})
+
+
+def test_a_source_without_an_outcome_asks_the_destination(nova):
+    migration = nova.migration("running")
+    nova.start_with_note(migration)
+    nova.domains, nova.queue.call.return_value = [], True
+    nova.gangwayd = {"wait": {"state": "unknown"}}
+    nova.run_spawned()
+    assert (nova.status(migration), nova.instance().host) == ("completed", "there")
+
+
+def test_only_the_guest_of_a_deleted_instance_is_ended(nova):
+    ends = nova.own.power_off, nova.own.destroy, nova.own.libvirt.get_guest().poweroff
+
+    def counts():
+        nova.poll(deleted=[nova.uuid])
+        return [each.call_count for each in ends]
+
+    nova.start()
+    assert counts() == [0, 0, 0]
+    nova.change(vm_state="soft-delete", task_state="restoring")
+    assert counts() == [0, 0, 0]
+    nova.change(task_state=None)
+    assert counts() == [1, 0, 0]
+    nova.instance().destroy()
+    assert counts() == [1, 1, 0]
+    archive(nova)
+    assert counts() == [1, 1, 1]
+
+
+# ---- Against a second copy
+
+
+def test_a_cold_migration_does_not_cross_a_move(nova):
+    nova.start_with_note(nova.migration("running"))
+    nova.gangwayd = {"may_start": ALLOWED}
+    with refused("second copy"):
+        nova.driver.migrate_disk_and_power_off(nova.context, nova.instance())
+
+
+@pytest.mark.parametrize("status", ["running", "error"])
+def test_no_evacuation_doubles_a_guest_whose_move_the_store_has_lost(nova, status):
+    nova.start()
+    nova.change(host="lost")
+    nova.migration(status, "lost", "there")
+    nova.gangwayd, nova.queue.call.return_value = {"may_start": ALLOWED}, True
+    with refused("it runs on there"):
+        evacuate(nova)
+    nova.queue.call.return_value = False
+    evacuate(nova)
+
+
+def test_a_silent_destination_counts_as_off_only_if_it_is_forced_down(nova):
+    nova.start()
+    nova.change(host="lost")
+    nova.migration("running", "lost", "there")
+    nova.gangwayd, nova.queue.call.side_effect = {"may_start": ALLOWED}, TimeoutError
+    with refused("force its service down"):
+        evacuate(nova)
+    nova.change_service("there", forced_down=True)
+    evacuate(nova)
+
+
+def test_an_old_record_does_not_stop_an_instance_that_nova_has_moved_on(nova):
+    nova.start()
+    nova.migration("completed", "dead", "there")
+    nova.migration("completed", "there", "here")
+    nova.gangwayd = {"may_start": {"allowed": False, "reason": "Gangway has moved it to there"}}
+    nova.driver._hard_reboot(nova.context, nova.instance())
+    nova.migration("running")
+    nova.migration("pre-migrating", kind="migration")
+    with refused("has moved it"):
+        nova.driver._hard_reboot(nova.context, nova.instance())
+
+
+# ---- A cordon
+
+ARRIVALS = ["instance_claim", "rebuild_claim", "resize_claim", "check_can_live_migrate_destination"]
+
+
+@pytest.mark.parametrize("name", ARRIVALS)
+def test_a_cordoned_host_takes_no_instance(nova, name):
+    nova.start()
+    step = getattr(nova.manager.rt if "claim" in name else nova.driver, name)
+    arrive = lambda: step(nova.context, nova.instance())
+    arrive()  # without gangwayd
+    nova.gangwayd = {"may_arrive": {"allowed": False}}
+    with refused("cordoned"):
+        arrive()
+    nova.change_service("here", disabled=True)
+    nova.gangwayd = {"may_arrive": ALLOWED}
+    arrive()  # an administrator may force that
+    nova.gangwayd = {}
+    with refused("cordoned"):
+        arrive()

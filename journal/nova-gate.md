@@ -8,4 +8,4 @@ The cost is one read of the instance for each order.
 
 **The repair.** Nova's lock is a lock of one process, and the rival usually runs on another host. Keeping the task `migrating` until the repair has ended would need a copy of Nova's completion. We chose an order of steps. A later migration has its row before it makes any attachment or binding. So if a step lists those first, and then finds no later row, its list has nothing of a rival's.
 
-**What is left.** A binding has no id, only a host. A deletion that is delayed for the length of two migrations could still meet a new one. An instance that is deleted while Nova takes its source for dead reaches no gate, and runs until Nova's periodic task ends it.
+**What is left.** A binding has no id, only a host. A deletion that is delayed for the length of two migrations could still meet a new one.

@@ -86,10 +86,11 @@ Each has an allocation in Placement first.
 | **no allocation's instance has a task** | chosen. An empty host costs one call. A migration's allocation stands for its instance |
 
 Placement is read after Nova knows of the cordon, and before libvirt is asked. So an instance is seen by one of the two, unless the scheduler has chosen its host and not yet claimed it.
+No call shows such a choice, and to wait for every unplaced instance would let any tenant hold up every drain. So the host refuses the instance. That costs one call to the ledger for each arrival, which waits up to 10 s while the control hosts are down.
 
 Reading the code showed a second fault. A verdict was removed with its drain, twenty drains later, even if Nova did not agree yet. Nova could then be told that a guest had stayed. The verdict now waits for Nova.
 
 ## The cap
 
 The coordinator's calls to OpenStack were outside the cap. Each has a connection of its own, which a look every 25 ms can miss. So the client reads the kernel's counters as each call ends, and they are charged with the store's traffic.
-Reading replies only under grants was not built. It would matter for a reply that is larger than the rack's reserve. No lab has measured this: its control hosts stand outside the racks.
+That let a large reply pass the cap. A control host in a rack now reads replies through a small TCP window, and asks its leader for each part. That costs a round trip for each 16 to 32 KiB. No lab has measured this: its control hosts stand outside the racks.

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 from nova import context as contexts
-from nova import exception, objects, rpc, utils
+from nova import objects, rpc, utils
 
 objects.register_all()
 

@@ -141,12 +141,19 @@ void NovaLimits::suspect_hosts_alike(Problem& problem, const Numbering& hosts) c
     return std::tie(value_at(cluster_.nova->capacity.aggregates, name),
                     provider_of(hosts.name(host)).traits);
   };
-  std::vector<int>& failed_on = problem.movers.back().failed_on;
-  const std::set failed(failed_on.begin(), failed_on.end());
+  Problem::Mover& mover = problem.movers.back();
+  const std::set failed(mover.failed_on.begin(), mover.failed_on.end());
+  if (failed.empty()) return;
+  std::vector<int> alike;
+  bool has_others = false;
   for (int host = 0; host < std::ssize(problem.hosts); ++host) {
+    if (std::ranges::binary_search(mover.avoid, host)) continue;
     if (std::ranges::any_of(failed, [&](int other) { return kind_of(other) == kind_of(host); }))
-      failed_on.push_back(host);
+      alike.push_back(host);
+    else
+      has_others = true;
   }
+  if (has_others) mover.failed_on.insert(mover.failed_on.end(), alike.begin(), alike.end());
 }
 
 void NovaLimits::add_to(Problem& problem, const Numbering& hosts, const proto::GuestRecord& guest) {

@@ -2,6 +2,7 @@
 
 #include "control/cluster_view.h"
 #include "control/drain/numbering.h"
+#include "nova/cloud.h"
 
 namespace gangway::control {
 

@@ -353,7 +353,9 @@ TEST_F(NovaTest, AnUncordonEnablesOnlyWhatItsCordonDisabled) {
     nova::ComputeService &own = mock_.services[in_nova(kFirst)],
                          &other = mock_.services[in_nova(kSecond)];
     other = {.is_up = true, .is_disabled = true, .reason = "a bad DIMM"};
+    EXPECT_FALSE((co_await keeper()).is_caller_cordoned());
     co_await cordon("r2");
+    EXPECT_TRUE((co_await keeper()).is_caller_cordoned());
     co_await eventually([&] { return own.is_disabled; });
     co_await depose();
     co_await cordon("r2", false);
@@ -420,6 +422,7 @@ TEST_F(NovaTest, PlansKeepToTheTraitsOfAFlavor) {
 TEST_F(NovaTest, ARefusalCountsForAllHostsOfTheSameAggregatesAndTraits) {
   test(1, [&]() -> Task<> {
     co_await racks_->add_rack("r4", 12, 64 * kGuest);
+    co_await coordinator().catch_up();
     const std::string fitting = "r4-h09";
     const Names added = cluster().records.hosts_in("r4");
     for (const std::string& host : added) {
@@ -432,7 +435,8 @@ TEST_F(NovaTest, ARefusalCountsForAllHostsOfTheSameAggregatesAndTraits) {
     }
     for (const std::string& host : added)
       co_await eventually([&] { return !cluster().inventory.listing(host).nova.host().empty(); });
-    EXPECT_TRUE((co_await drain("r3", "r4")).safe_to_switch_off());
+    const api::Drain ended = co_await drain("r3", "r4");
+    EXPECT_TRUE(ended.safe_to_switch_off()) << ended.DebugString();
     EXPECT_LE(instance().migrations.size(), 3);
   });
 }

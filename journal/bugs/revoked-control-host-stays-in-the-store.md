@@ -16,4 +16,5 @@ To the majority and to recovery it was then a member that is down, and the scrip
 
 **The fix.** [An explicit removal](../store-removal.md): the administrator changes `store.members`, and `gangwayd store remove` makes etcd follow. `gangway status` fails until then.
 Control daemons no longer use a connection to a member whose certificate is revoked.
-**The test.** `tests/e2e/test_store_removal.py` and `tests/integration/etcd/removal_test.cc`. `tests/defects/store/revoked_member_that_is_behind_never_returns.py` shows what stopped the store in the second try.
+**The second fix** closes the time until that removal. Supervisors [restart their etcd, and give it only the other members' certificates](../store-revocation.md).
+**The test.** `tests/integration/etcd/admissions_test.cc`, `tests/e2e/test_store_removal.py` and `tests/integration/etcd/removal_test.cc`. `tests/defects/store/revoked_member_that_is_behind_never_returns.py` shows what stopped the store in the second try.

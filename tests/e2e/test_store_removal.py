@@ -74,7 +74,7 @@ def check_is_cut_off(lab, gone, survivor):
     assert "secret" in wait_for(lambda: ask_member(lab, survivor, "get", "/later").stdout)
 
 
-def test_a_revoked_control_host_fails_the_status_until_it_is_removed(lab):
+def test_a_revoked_control_host_is_cut_off_and_fails_the_status_until_it_is_removed(lab):
     lab.up(scenario(vms(count=1), hosts=(1, 2)))
     gone = json.loads(status(lab, "--json").stdout)["coordinator"]
     first, second = sorted(CONTROL - {gone})
@@ -83,9 +83,13 @@ def test_a_revoked_control_host_fails_the_status_until_it_is_removed(lab):
 
     def status_fails():
         said = status(lab)
-        return said.returncode == 1 and f"{gone} can still read and write" in said.stdout
+        return said.returncode == 1 and f"{gone} is revoked or unlisted" in said.stdout
 
     wait_for(status_fails)
+    for host in first, second:
+        logs = lab.layout.host(host).log.parent
+        wait_for(lambda: any("stopping etcd" in log.read_text() for log in logs.glob("*.log")))
+    check_is_cut_off(lab, gone, second)
     for host, obstacle in (
         (first, f"still names {gone}"),
         (second, f"of {second} runs with other"),

@@ -106,7 +106,7 @@ void status(Invocation& invocation, const Options&) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }
   for (const std::string& name : names_where(status.store(), &api::StoreMember::must_be_removed)) {
-    columns.add({"NOT REMOVED", name + " can still read and write the store; see docs/store.md"});
+    columns.add({"NOT REMOVED", name + " is revoked or unlisted; remove it as in docs/store.md"});
     invocation.status = kError;
   }
   for (const std::string& text : status.differing_settings()) columns.add({"SETTINGS", text});

@@ -82,7 +82,7 @@ class Checkup {
       add(*finding, status.coordinator());
     for (const api::StoreMember& member : status.store()) {
       if (member.must_be_removed()) {
-        add(problem("store", "it is revoked or not in store.members, but can still use the store",
+        add(problem("store", "it is revoked or not in store.members, but has not been removed",
                     "See \"Removing a control host\" in store.md."),
             member.name());
       }

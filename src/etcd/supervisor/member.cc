@@ -152,10 +152,13 @@ void Member::follow_revocations() const {
 // etcd admits every certificate that its authority signed, so it is given only the one that signs
 // control hosts'. The host's file may also have those above it, which sign the other roles.
 Path Member::trusted_authority() const {
-  const std::string issuer = issuer_in(settings_.tls.certificate);
-  // Not written again without need, since the supervisor must answer on a full disk too.
-  Path path = files_.path() / "authority.pem";
-  if (!std::filesystem::exists(path) || read_file(path) != issuer) replace_file(path, issuer);
+  return file_with("authority.pem", issuer_in(settings_.tls.certificate));
+}
+
+// It is not written again without need, since the supervisor must answer on a full disk too.
+Path Member::file_with(std::string_view name, const std::string& content) const {
+  Path path = files_.path() / name;
+  if (!std::filesystem::exists(path) || read_file(path) != content) replace_file(path, content);
   return path;
 }
 
@@ -180,10 +183,12 @@ void Member::start(const Members& cluster, const char* how) {
       how,
   };
   const Path authority = trusted_authority();
+  const Path of_peers = admitted_ ? file_with("admitted.pem", *admitted_) : authority;
+  command.push_back("--trusted-ca-file=" + authority.string());
+  command.push_back("--peer-trusted-ca-file=" + of_peers.string());
   for (const std::string side : {"--", "--peer-"}) {
     command.push_back(side + "cert-file=" + settings_.tls.certificate.string());
     command.push_back(side + "key-file=" + settings_.tls.key.string());
-    command.push_back(side + "trusted-ca-file=" + authority.string());
   }
   if (!settings_.tls.revoked.empty()) {
     follow_revocations();

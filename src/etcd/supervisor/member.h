@@ -21,6 +21,8 @@ std::string client_address_in(const std::string& peer_url);
 //   lock            held by the supervisor and its children
 //   authority.pem   whose certificates etcd accepts
 //   revoked.pem     and which of those it refuses; see revocations.h
+//   shown.pem       the certificates that the members have used; see admissions.h
+//   admitted.pem    the only ones that etcd accepts from members, while one is shut out
 //   run-dir         names the last run_dir, for a supervisor that is started without one
 //
 // Every call blocks, briefly, and throws Error.
@@ -39,6 +41,8 @@ class Member {
   bool running();
   void note_caught_up();
   void follow_revocations() const;
+  // From its next start, etcd takes only these certificates for members', if there is a value.
+  void admit_only(std::optional<std::string> pem) { admitted_ = std::move(pem); }
 
   LogEnd log_end();  // only while it is stopped
   StoreDirectory& files() { return files_; }
@@ -49,11 +53,13 @@ class Member {
   void wait_for_sealer();
   void replace_log();
   Path trusted_authority() const;
+  Path file_with(std::string_view name, const std::string& content) const;
 
   const SupervisorSettings& settings_;
   const asio::ip::tcp::endpoint for_peers_;
   StoreDirectory files_;
   const File merged_list_;  // in memory; see revocations.h
+  std::optional<std::string> admitted_;
   File lock_;
   pid_t child_ = 0;
   pid_t sealer_ = 0;

@@ -288,6 +288,13 @@ Task<std::set<std::string>> Membership::voters_of_own_member() {
   co_return voters;
 }
 
+Task<bool> Membership::has_only_listed_seats() {
+  const Json list = co_await own_.call("/v3/cluster/member/list", "{}", 1s);
+  co_return std::ranges::all_of(list.at("members"), [&](const Json& entry) {
+    return settings_.members.contains(entry.value("name", ""));
+  });
+}
+
 Task<proto::SeenHistory> Membership::history_of_majority() { return read_history(all_); }
 
 Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }

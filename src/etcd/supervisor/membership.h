@@ -39,6 +39,7 @@ class Membership {
 
   Task<Client::MemberHealth> health();
   Task<std::set<std::string>> voters_of_own_member();
+  Task<bool> has_only_listed_seats();  // as this host's member knows them
   // Both are never stale.
   Task<proto::SeenHistory> history_of_majority();
   Task<proto::SeenHistory> history_of_own_member();

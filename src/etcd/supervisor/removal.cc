@@ -37,7 +37,6 @@ Task<bool> Removal::remove(std::string name) {
   const Json entry = co_await entry_of(name);
   if (entry.is_null()) co_return false;
 
-  // While that member still votes, the others can restart in turn without stopping the store.
   proto::DisconnectMember order;
   order.set_name(name);
   order.set_address(client_address_in(entry.at("peerURLs").at(0)));

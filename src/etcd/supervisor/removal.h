@@ -1,6 +1,5 @@
-// Takes a control host out of the store for good. etcd checks the revocation list only as it
-// accepts a connection. So a revoked member keeps those that it has, and the others go on calling
-// it.
+// Takes a control host out of the store for good. One that is only revoked keeps its seat, and so
+// counts as a member that is down: see admissions.h.
 //
 // `store.members` is the only list of who counts, for recovery too. So that list changes first, and
 // etcd's follows. See docs/store.md.

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/pool.h"
+#include "etcd/supervisor/admissions.h"
 #include "etcd/supervisor/disk_probe.h"
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
@@ -24,6 +25,8 @@ constexpr Duration kComplaintInterval = 10s;
 // A backup that is younger than this may pass for the log.
 constexpr Duration kHistoryInterval = 2s;
 constexpr Duration kRevocationInterval = 1s;
+constexpr Duration kTimeToLoadCertificate = 1200ms;  // a new one, that came with the list
+constexpr Duration kTurnToRestart = 4s;              // by then the member before serves again
 constexpr Duration kComparisonInterval = 10min;
 // For which the members that another etcd lists must stay the same, before they are believed.
 constexpr Duration kMembersSettled = 1s;
@@ -68,6 +71,7 @@ class Supervisor {
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
     spawn("following revocations for etcd", follow_revocations());
+    spawn("following the members' certificates", follow_admissions());
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());
@@ -124,6 +128,7 @@ class Supervisor {
 
   Task<> restart() {
     const uint64_t state_id = state_id_;
+    admit(co_await admissions_.decide());
     co_await check_no_other_store_runs();
     if (state_id != state_id_) co_return;
     files_.check_room(StoreDirectory::Room::kToRun);  // a full disk is no reason to give a log up
@@ -153,6 +158,7 @@ class Supervisor {
   Task<> rejoin(const PeerStates& peers) {
     const uint64_t state_id = renew_state_id();
     member_.check_can_start_empty();
+    admit(co_await admissions_.decide());
     co_await check_log_may_go();
     if (state_id != state_id_) co_return;
     const Membership::Seat seat = co_await membership_.replace(peers);
@@ -213,6 +219,57 @@ class Supervisor {
       spdlog::error("etcd may accept a certificate that is revoked: {}", failure->what());
       co_await sleep(kComplaintInterval);
     }
+  }
+
+  // All supervisors come to the same verdict at about the same time. So they take turns, unless a
+  // member is to be shut out, which leaves no vote to spare anyway.
+  Task<> follow_admissions() {
+    const auto turn =
+        std::distance(settings_.members.begin(), settings_.members.find(settings_.name));
+    for (;; co_await sleep(kRevocationInterval)) {
+      co_await admissions_.look_around();
+      if (serving_ && admissions_.knows_unlisted()) co_await try_await(forget_removed_members());
+      Admissions::Verdict verdict = co_await admissions_.decide();
+      const auto shuts_out_more = [&] {
+        return !std::ranges::includes(admitted_.shut_out, verdict.shut_out);
+      };
+      if (shuts_out_more()) {
+        co_await sleep(kTimeToLoadCertificate);
+        verdict = co_await admissions_.decide();
+      }
+      if (verdict != admitted_ && serving_ && !shuts_out_more()) {
+        co_await sleep(turn * kTurnToRestart);
+        co_await try_await(give_lead_away());
+        verdict = co_await admissions_.decide();
+      }
+      admit(verdict);
+    }
+  }
+
+  // An election would lengthen the pauses that wait for the store.
+  Task<> give_lead_away() {
+    if (!(co_await membership_.health()).leader) co_return;
+    for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
+      if (peer.serving() && name != settings_.name)
+        co_return co_await membership_.hand_lead_to(name);
+    }
+  }
+
+  Task<> forget_removed_members() {
+    if (co_await membership_.has_only_listed_seats()) admissions_.forget_unlisted();
+  }
+
+  // reconcile() starts etcd again.
+  void admit(const Admissions::Verdict& verdict) {
+    member_.admit_only(verdict.only);
+    if (std::exchange(admitted_, verdict) == verdict) return;
+    for (const std::string& name : verdict.shut_out)
+      spdlog::warn("{} is shut out of the store, until it shows a valid certificate", name);
+    if (!member_.running()) return;
+    spdlog::info("stopping etcd, since the certificates that it may trust have changed");
+    member_.stop();
+    renew_state_id();
+    restarts_ = 0;
   }
 
   // etcd never compares its members' databases, and keeps serving from one that is damaged.
@@ -306,6 +363,7 @@ class Supervisor {
   }
 
   Task<proto::Done> start_member(proto::StartMember order) {
+    admit(co_await admissions_.decide());
     Members cluster;
     if (order.how() == proto::StartMember::EMPTY)
       cluster = co_await await_members(order.state_id());
@@ -350,6 +408,8 @@ class Supervisor {
   PeerRelay relay_{settings_, credentials_};
   Member member_;
   StoreDirectory& files_ = member_.files();
+  Admissions admissions_{settings_, credentials_, files_.path() / "shown.pem"};
+  Admissions::Verdict admitted_;
   Membership membership_;
   DiskProbe disk_;
 

@@ -16,13 +16,14 @@ The first version let one ask stop the leader's own moves for good: an ask for t
 - It called all its asks urgent, so that a neighbour got one grant in 400 ms. Once an ask has waited 100 ms, every other host is held to seven eighths of the uplink for 2 s.
   Equal shares for all hosts were not built: they would undo the priorities that let a heavy writer converge, and a paused guest go first.
 
+**The third fix.** The coordinator [deposes a leader](../deposing-a-leader.md) under which a drain stalls, and the ledger bars it.
+
 **What is left.**
 
-- Any host can make itself the leader, and then grant nothing. The ledger could demand an unanswered takeover notice first, or ration a host's elections. That would slow honest failovers,
-  and would not bind a host that was elected fairly. Its neighbours cannot tell it from a leader whose uplink is full. That needs a meter and a judge outside the rack, which was not built.
-  Revoking the host ends the stall: the script shows that with `control`.
+- A leader can report progress that its hosts do not make, since the watchdog asks through it. The drain then neither deposes it nor gives up. Two hostile hosts of one rack can take turns. Stagings and repairs have no clock of stalls.
+  Revoking the host ends each of these.
 - A member can still slow its rack: false reports take up to three fifths of the uplink, and false renewals half. Under about 6 Mbps the reports can take all, since the shares are those of 8 Mbps.
 - By reading: asks that name racks which do not exist make the leader look each one up, and that is charged to the uplink and to no host.
 
 **The test.** The `UplinkTest`s whose names begin with `Host`, `test_bytes_that_a_host_only_claims_to_have_sent_do_not_stall_its_racks_drain`, and `tests/defects/hostile/host_stalls_its_own_racks_drain.py`.
-For the leader, `tests/defects/hostile/host_keeps_making_itself_the_leader.py`, which is expected to fail.
+For the leader, `tests/defects/hostile/host_keeps_making_itself_the_leader.py`, `tests/defects/hostile/leader_hides_its_neighbour_from_a_drain.py` and `LeaderCase.*`.

@@ -52,6 +52,7 @@ void Reconciler::step(Changes changes) {
   step_drains(changes);
   if (!changes.hosts.empty()) reserves_.reset();
   sync_racks();
+  judge_leaders();
   if (publishing_.is_due()) publish_silent_racks();
 
   const auto affected = affected_guests(changes);
@@ -187,6 +188,16 @@ void Reconciler::sync_racks() {
         std::min(cluster.moves_a_second, reserves.moves_a_second(rack, spec.cap));
     cluster.racks.set_spec(rack, std::move(spec));
   }
+}
+
+void Reconciler::judge_leaders() {
+  for (const auto& [id, drain] : drains_) {
+    if (drain->stalled_for() < LeaderCase::kPatience) continue;
+    std::map<std::string, RackSpec> specs;
+    drain->add_specs(specs);
+    leader_judge_.note_stall(drain->stalled_for(), specs);
+  }
+  leader_judge_.step();
 }
 
 // For the other control hosts: see stand_by() in coordinator.cc.

@@ -2,6 +2,7 @@
 
 #include "control/controllers/domain_troubles.h"
 #include "control/controllers/image_replicas.h"
+#include "control/controllers/leader_judge.h"
 #include "control/controllers/recovery.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/drain.h"
@@ -51,6 +52,7 @@ class Reconciler {
   void step_drains(const Changes& changes);
   void step_stagings(std::map<std::string, RackSpec>& specs);
   void sync_racks();
+  void judge_leaders();
   void publish_silent_racks();
   void tidy_up();
   void store_clock();
@@ -60,6 +62,7 @@ class Reconciler {
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::map<std::string, std::shared_ptr<Stager>> stagers_;
   std::deque<std::string> unexamined_;  // hosts that have changed
+  LeaderJudge leader_judge_{cluster};
   std::optional<Reserves> reserves_;
   Time reserves_made_;
   Semaphore one_change_;

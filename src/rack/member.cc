@@ -6,6 +6,7 @@
 
 #include "base/lists.h"
 #include "base/names.h"
+#include "proto/leaders.pb.h"
 #include "rack/host_flags.h"
 #include "rack/leader.h"
 
@@ -58,6 +59,12 @@ Member::Member(net::Network& network, ledger::Client& ledger,
   router.on<proto::SucceedLeader>(kOwnRack, [this](auto&, net::Call& call) -> Task<proto::Done> {
     require_leader(call);
     co_await become_leader(followed_term_, Predecessor::kHasResigned);
+    co_return proto::Done();
+  });
+  router.on<proto::LeaveLeader>(kControl, [this](auto& order, net::Call&) -> Task<proto::Done> {
+    if (order.term() != 0 && why_unfit().empty()) co_await try_await(become_leader(order.term()));
+    if (connection_ && connection_->peer().name == order.host())
+      connection_->close("it has been deposed");
     co_return proto::Done();
   });
   router.on<proto::AwaitSlowness>(kOwnRack, [this](auto&, net::Call&) -> Task<proto::HostHealth> {

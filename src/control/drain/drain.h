@@ -25,6 +25,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   api::Drain progress(const proto::DrainRecord& current) const {
     return progress_of(state_, current);
   }
+  Duration stalled_for() const {
+    return state_.record.state() == proto::DrainRecord::RUNNING ? state_.stall.stalled_for() : 0s;
+  }
   bool may_act_on_old_rules() const { return dispatcher_.may_act_on_old_rules(); }
   bool includes(const std::string& guest) const { return state_.guests.contains(guest); }
 

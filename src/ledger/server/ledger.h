@@ -9,6 +9,7 @@
 #include "ledger/server/watch_cache.h"
 #include "ledger/server/write_shares.h"
 #include "proto/domains.pb.h"
+#include "proto/leaders.pb.h"
 #include "proto/nova.pb.h"
 
 namespace gangway::ledger {
@@ -49,6 +50,7 @@ class Ledger {
   Table<proto::LeaderRecord> leaders{cache, "leads"};                        // by rack
   Table<proto::TakeoverNoticeRecord> takeover_notices{cache, "challenges"};  // likewise
   Table<proto::HoldsRecord> holds{cache, "holds"};                           // likewise
+  Table<proto::BarredLeader> bars{cache, "bars"};                            // likewise
   Table<proto::DrainRecord> drains{cache, "drains"};
   Table<proto::RetiredDrain> retired{cache, "retired"};
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host

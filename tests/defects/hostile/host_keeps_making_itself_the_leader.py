@@ -2,9 +2,7 @@
 its neighbour must still be drained. With `control`, that host is revoked, which is the remedy.
 """
 
-# Open: nothing outside a rack judges its leader.
-
-# Breaks: I2
+# Slow: a leader is deposed only after a stall of 12 s, which leaves a busy machine little of its 35 s.
 
 import contextlib
 import sys

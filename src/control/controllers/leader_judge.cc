@@ -1,0 +1,119 @@
+#include "control/controllers/leader_judge.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gangway::control {
+namespace {
+
+// These handshakes cross the uplink without a grant. At this pace they fit the hosts' reserve.
+constexpr Duration kDialInterval = 250ms;
+constexpr Duration kHostTimeout = 2s;
+
+}  // namespace
+
+void LeaderJudge::note_stall(Duration stalled_for, const std::map<std::string, RackSpec>& specs) {
+  longest_stall_ = std::max(longest_stall_, stalled_for);
+  for (const auto& [source, spec] : specs) {
+    for (const proto::MoveOrder& order : spec.orders) {
+      for (const std::string& rack : {source, cluster_.records.rack_of(order.destination())})
+        stalled_orders_[rack] = std::max(stalled_orders_[rack], stalled_for);
+    }
+  }
+}
+
+void LeaderJudge::step() {
+  const Duration longest = std::exchange(longest_stall_, {});
+  const auto stalled_orders = std::exchange(stalled_orders_, {});
+  const auto is_missing = [&](const std::string& host) { return !cluster_.racks.live(host); };
+  for (const auto& [name, leader] : cluster_.ledger.leaders.all()) {
+    Rack& rack = racks_[name];
+    rack.facts.note_leader(leader.record.host(), leader.revision, now());
+    if (!rack.action.is_due()) continue;
+    const auto start = [&](std::function<Task<>()> body) {
+      cluster_.term.start("judging the leader of rack " + name,
+                          rack.action.run(RackLinks::kTimeout, std::move(body)));
+    };
+    if (cluster_.ledger.bars.find(name) != nullptr &&
+        (cluster_.records.open_drains().empty() || cluster_.racks.silent().contains(name))) {
+      start([this, name] { return lift_bar(name); });
+    } else if (longest > 0s) {
+      const LeaderCase::Stall stall{
+          longest, value_at(stalled_orders, name),
+          std::ranges::any_of(cluster_.records.hosts_in(name), is_missing)};
+      if (const auto charge = rack.facts.judge(stall, now()))
+        start([this, name, charge] { return depose(name, *charge); });
+    }
+  }
+}
+
+Task<> LeaderJudge::depose(std::string rack, LeaderCase::Charge charge) {
+  Names missing, listed;
+  for (const std::string& host : cluster_.records.hosts_in(rack)) {
+    if (host != charge.host) (cluster_.racks.live(host) ? listed : missing).insert(host);
+  }
+  std::vector<net::ConnectionPtr> neighbours = co_await dial(missing);
+  if (charge.needs_witness && !neighbours.empty()) {
+    // A host that has only just come back is about to be listed.
+    co_await sleep(kHostTimeout);
+  }
+  const auto is_hidden = [&](const net::ConnectionPtr& host) {
+    return !cluster_.racks.live(host->peer().name);
+  };
+  std::optional<Error> failure;
+  if (!charge.needs_witness || std::ranges::any_of(neighbours, is_hidden)) {
+    for (net::ConnectionPtr& host : co_await dial(listed)) neighbours.push_back(std::move(host));
+    if (!neighbours.empty()) failure = co_await try_await(bar(rack, charge.host, neighbours));
+  }
+  for (const net::ConnectionPtr& host : neighbours) host->close("it is no longer needed");
+  if (failure) spdlog::warn("deposing {}: {}", charge.host, failure->what());
+}
+
+// Returns those that answer.
+Task<std::vector<net::ConnectionPtr>> LeaderJudge::dial(Names hosts) {
+  std::vector<net::ConnectionPtr> connections;
+  TaskGroup dials;
+  for (const std::string& name : hosts) {
+    const proto::HostRecord* host = cluster_.ledger.hosts.find(name);
+    if (host == nullptr || cluster_.term.over()) continue;
+    dials.start([&, address = host->address()]() -> Task<> {
+      net::ConnectionPtr connection;
+      if (!co_await try_await(cluster_.network.dial(name, address, kHostTimeout), connection))
+        connections.push_back(connection);
+    });
+    co_await sleep(kDialInterval);
+  }
+  co_await dials.join();
+  co_return connections;
+}
+
+// The neighbours are told, because a leader that keeps their connections open would keep them too.
+Task<> LeaderJudge::bar(std::string rack, std::string host,
+                        std::vector<net::ConnectionPtr> neighbours) {
+  proto::BarredLeader barred;
+  barred.set_host(host);
+  etcd::Transaction transaction;
+  cluster_.ledger.bars.renew(transaction, rack, barred);
+  const Event event{
+      .kind = "deposed",
+      .subject = host,
+      .text = fmt::format("a drain has stalled while it led rack {}, so another host leads", rack)};
+  if (!co_await cluster_.term.write(std::move(transaction), event)) co_return;
+
+  proto::LeaveLeader order;
+  order.set_host(host);
+  const auto& leader = value_at(cluster_.ledger.leaders.all(), rack);
+  if (leader.record.host() == host) order.set_term(leader.revision);
+  TaskGroup calls;
+  for (const net::ConnectionPtr& neighbour : neighbours) {
+    calls.start([&]() -> Task<> { co_await neighbour->call<proto::Done>(order, kHostTimeout); });
+  }
+  co_await calls.join();
+}
+
+Task<> LeaderJudge::lift_bar(std::string rack) {
+  etcd::Transaction transaction;
+  cluster_.ledger.bars.erase(transaction, rack, cluster_.ledger.bars.revision(rack));
+  co_await try_await(cluster_.term.write(std::move(transaction)));  // a later step tries again
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "control/cluster_view.h"
+#include "control/controllers/leader_case.h"
+
+namespace gangway::control {
+
+// Deposes a rack's leader that seems to stall a drain, and has the ledger bar it until no drain is
+// open. Any host can become the leader, and its neighbours cannot tell one that grants nothing from
+// one whose uplink is full. A false alarm costs one election. Loop only.
+//
+// Only one host of a rack is barred at a time, and only while the rack has a leader that answers.
+// So a bar never leaves a rack without one.
+class LeaderJudge {
+ public:
+  explicit LeaderJudge(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Before a step, for each drain that has stalled for LeaderCase::kPatience, with its own specs.
+  void note_stall(Duration stalled_for, const std::map<std::string, RackSpec>& specs);
+  void step();
+
+ private:
+  struct Rack {
+    LeaderCase facts;
+    SoleTask action;
+  };
+
+  Task<> depose(std::string rack, LeaderCase::Charge charge);
+  Task<std::vector<net::ConnectionPtr>> dial(Names hosts);
+  Task<> bar(std::string rack, std::string host, std::vector<net::ConnectionPtr> neighbours);
+  Task<> lift_bar(std::string rack);
+
+  ClusterView& cluster_;
+  std::map<std::string, Rack> racks_;
+  Duration longest_stall_{};
+  std::map<std::string, Duration> stalled_orders_;  // by the racks that they leave or enter
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,42 @@
+#include "control/controllers/leader_case.h"
+
+#include <gtest/gtest.h>
+
+namespace gangway::control {
+namespace {
+
+constexpr Time kStart = Time() + 1h;
+
+TEST(LeaderCase, BlamesTheHostThatKeepsTakingTheOffice) {
+  LeaderCase facts;
+  int64_t term = 0;
+  for (const char* host : {"a", "hostile", "b", "hostile", "c"})
+    facts.note_leader(host, ++term, kStart);
+  EXPECT_FALSE(facts.judge({.of_any_drain = 11s}, kStart));
+  EXPECT_EQ(facts.judge({.of_any_drain = 12s}, kStart).value().host, "hostile");
+  EXPECT_FALSE(facts.judge({.of_any_drain = 20s}, kStart + 8s));
+  facts.note_leader("c", term, kStart + 13s);
+  EXPECT_FALSE(facts.judge({.of_any_drain = 25s}, kStart + 13s));
+}
+
+TEST(LeaderCase, BlamesNoLeaderForAStallElsewhereOrForAHostThatIsDown) {
+  LeaderCase facts;
+  facts.note_leader("a", 1, kStart);
+  EXPECT_FALSE(facts.judge({.of_any_drain = 100s}, kStart));
+  EXPECT_TRUE(
+      facts.judge({.of_any_drain = 100s, .misses_hosts = true}, kStart).value().needs_witness);
+}
+
+TEST(LeaderCase, BlamesTwoLeadersForStalledOrdersBeforeTheDrainGivesUp) {
+  LeaderCase facts;
+  facts.note_leader("a", 1, kStart);
+  std::vector<Duration> charged;
+  for (Duration stalled{}; stalled < 2min; stalled += 1s) {
+    const auto charge = facts.judge({stalled, stalled, /*misses_hosts=*/true}, kStart + stalled);
+    if (charge && !charge->needs_witness) charged.push_back(stalled);
+  }
+  EXPECT_EQ(charged, (std::vector<Duration>{48s, 96s}));
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -38,8 +38,10 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
+  // Any host of the rack can test a guess against the index, so an isolated guest lends nothing.
   for (const auto& memory : residents) {
-    co_await store_.add_pages_of(memory, fingerprinter(memory->isolated_tenant(), 0));
+    if (memory->isolated_tenant().empty())
+      co_await store_.add_pages_of(memory, fingerprinter("", 0));
   }
   auto logs = vault_.logs();
   std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });

@@ -105,18 +105,26 @@ def ticket_keys_of(lab, host, gang, guest):
     return {name: key for name, key in [*keys.items(), (move.destination, move.ticket_key)] if key}
 
 
-def resident_pages_of(lab, thief, holder, gang):
-    """Fingerprints that the holder lists to any host of r02, and the gang's terms."""
+def listing_of(lab, thief, holder, gang, shards):
+    """What the holder lists of that many shards to any host of r02, and the gang's terms."""
 
     def collect():
         member = join(lab, thief, "r02")
         view = member.heard["RackView"]
-        question = {"gang": gang, "view": view.id, "shards": range(16)}
+        question = {"gang": gang, "view": view.id, "shards": range(shards)}
         with contextlib.suppress(Refusal):
-            names = (
-                Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)[0].resident
-            )
-            return names and (names[:256], view.gangs[0])
+            contents, _ = Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)
+            return contents, view.gangs[0]
+
+    return wait_for(collect)
+
+
+def resident_pages_of(lab, thief, holder, gang):
+    """Some fingerprints of the holder's guests, and the gang's terms."""
+
+    def collect():
+        contents, terms = listing_of(lab, thief, holder, gang, shards=16)
+        return contents.resident and (contents.resident[:256], terms)
 
     return wait_for(collect)
 

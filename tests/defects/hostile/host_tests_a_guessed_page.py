@@ -2,10 +2,6 @@
 on a neighbour has pages whose content it has guessed. With `control`, its guesses are wrong.
 """
 
-# Open: during a drain, a host can test whether a neighbour has a page that it has guessed
-
-# Breaks: I2
-
 import os
 import sys
 
@@ -16,7 +12,7 @@ from test_hostile_peers import (
     BANK,
     STILL,
     digests_of,
-    resident_pages_of,
+    listing_of,
     seed_of,
     start_slow_drain,
     thief_in,
@@ -28,7 +24,8 @@ def main():
     families = vms(count=1, **STILL), vms("bank", count=1, rack="r02", **BANK)
     with lab_up(scenario(*families, hosts=(1, 2)), "--loopback") as lab:
         drain, holder = start_slow_drain(lab), lab.vms()["bank-0001"]["host"]
-        listed, gang = resident_pages_of(lab, thief_in(lab, "r02"), holder, drain)
+        contents, gang = listing_of(lab, thief_in(lab, "r02"), holder, drain, shards=1024)
+        listed = [*contents.resident, *contents.stored]
         guesses = digests_of(lab, "bank-0001")
     if "control" in sys.argv:
         guesses = [os.urandom(32) for _ in guesses]

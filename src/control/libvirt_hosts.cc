@@ -1,5 +1,6 @@
 #include "control/libvirt_hosts.h"
 
+#include "ledger/rules/answers.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/questions.h"
 
@@ -26,7 +27,9 @@ Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
   std::vector<proto::LibvirtAnswer> answers;
   const auto take = [&](const std::string& rack, proto::LibvirtAnswers reply) {
     for (proto::LibvirtAnswer& answer : *reply.mutable_answers()) {
-      if (has(questions[rack].hosts(), answer.host())) answers.push_back(std::move(answer));
+      if (has(questions[rack].hosts(), answer.host()) &&
+          ledger::is_answer_of(records_.ledger.hosts.find(answer.host()), questions[rack], answer))
+        answers.push_back(std::move(answer));
     }
   };
   co_await racks_.ask_each<proto::LibvirtAnswers>("", questions, timeout + kLeaderDelay, take);

@@ -74,6 +74,7 @@ class SimulatedRacks {
   std::function<bool(const std::string& host)> fails_to_start;  // any guest
   bool hold_needs = false;  // no libvirt says whether it could run a domain
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
+  std::function<void(proto::LibvirtAnswer&)> relay_answer;  // what a leader then does to it
   bool only_moves_change_domains = false;  // and start_domain(); then reports cost far less
   std::vector<proto::MoveOrder> held_orders;
   bool hold_passes = false;  // they run until they are stopped

@@ -1,4 +1,5 @@
 // The libvirts of the simulated racks, and their part in a domain's move.
+#include "ledger/rules/answers.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
 #include "support/simulated_racks.h"
@@ -91,6 +92,8 @@ Task<> SimulatedRacks::answer(proto::AskLibvirt question, std::string host,
     *answer.mutable_inventory() = inventory_of(host);
     ++own.lists;
   }
+  ledger::sign_answer(question, record_of(host).answer_key(), answer);
+  if (relay_answer) relay_answer(answer);
   *reply.add_answers() = std::move(answer);
 }
 

@@ -40,7 +40,10 @@ void DomainIndex::set(const std::string& host, const std::string& uuid, Records:
   }
   choose(uuid);
   const size_t hosts = domains_[uuid].hosts.size();
-  if (hosts == 0) domains_.erase(uuid);
+  if (hosts == 0) {
+    domains_.erase(uuid);
+    unnamed_.erase(uuid);
+  }
   if (hosts > 1) {
     shared_since_.try_emplace(uuid, now());
   } else {
@@ -57,6 +60,7 @@ void DomainIndex::replace(const std::string& host, const ListedGuests& guests) {
 
 void DomainIndex::step(const Names& guests) {
   for (const std::string& guest : guests) name_claimants(guest);
+  for (const std::string& uuid : Names(unnamed_)) make_room_for(uuid);
   for (auto& [uuid, since] : shared_since_) {
     choose(uuid);
     if (current_hosts(uuid).size() < 2 || !records_.moving_as(uuid).empty()) since = now();
@@ -109,9 +113,27 @@ void DomainIndex::name(const std::string& uuid) {
       ledger::unique_name(definition.libvirt())};
   const auto* const found = std::ranges::find_if(choices, is_free);
   if (found == choices.end() || *found != domain.name) unlist(domain);
-  if (found == choices.end()) return;
+  if (found == choices.end()) {
+    unnamed_.insert(uuid);
+    return;
+  }
+  unnamed_.erase(uuid);
   domain.name = *found;
   records_.list(domain.name, domain.chosen);
+}
+
+// A host can choose a UUID that gives its domain the unique name of another host's. The name then
+// goes to the one that is being drained.
+void DomainIndex::make_room_for(const std::string& uuid) {
+  const Records::Listed guest = domains_.at(uuid).chosen;
+  if (records_.drain_of(guest->owner()) == nullptr) return;
+  const auto* holder = records_.listed(ledger::unique_name(guest->definition().libvirt()));
+  if (holder != nullptr && records_.drain_of(holder->owner()) == nullptr) {
+    const std::string other = holder->definition().libvirt().uuid();
+    unlist(domains_.at(other));
+    unnamed_.insert(other);
+  }
+  name(uuid);
 }
 
 void DomainIndex::unlist(Domain& domain) {

@@ -37,6 +37,7 @@ class DomainIndex {
   void choose(const std::string& uuid);
   void name(const std::string& uuid);
   void name_claimants(const std::string& name, const std::string& except = "");
+  void make_room_for(const std::string& uuid);
   void unlist(Domain& domain);
   Names current_hosts(const std::string& uuid) const;
 
@@ -46,6 +47,7 @@ class DomainIndex {
   absl::node_hash_map<std::string, Domain> domains_;  // by UUID
   absl::node_hash_map<std::string, Names> claims_;    // the UUIDs that may have each name
   std::map<std::string, Time> shared_since_;          // by UUID, if several hosts list it
+  Names unnamed_;                                     // UUIDs for which no name was free
 };
 
 }  // namespace gangway::control

@@ -1,6 +1,7 @@
 #include "control/inventory/inventory.h"
 
 #include "control/settings.h"
+#include "ledger/rules/answers.h"
 #include "ledger/rules/questions.h"
 
 namespace gangway::control {
@@ -240,8 +241,10 @@ Task<proto::LibvirtAnswer> Inventory::fetch(std::string name, Duration timeout) 
   ledger::sign_question(question, records_.answer_keys({name}));
   const std::string rack = records_.rack_of(name);
   auto reply = co_await racks_.ask<proto::LibvirtAnswers>(rack, question, timeout + kLeaderDelay);
-  if (reply.answers_size() != 1 || reply.answers(0).host() != name)
+  if (reply.answers_size() != 1)
     throw Error(Error::kUnknown, "{} has not listed its domains in time", name);
+  if (!ledger::is_answer_of(records_.ledger.hosts.find(name), question, reply.answers(0)))
+    throw Error(Error::kUnknown, "{} has not signed the list that its rack's leader gave", name);
   if (boot != boot_id() || term_.over())
     throw Error(Error::kUnknown, "the list of {} is out of date already", name);
   if (asked >= hosts_[name].asked && !fencing_.is_known_off(name)) {

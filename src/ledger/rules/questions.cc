@@ -18,7 +18,7 @@ std::string digest_of(const std::string& text, uint64_t nonce) {
   return hmac(fmt::format("{:016x}", nonce), text);
 }
 
-// The key also signs answers. Their text is a message, which never begins with a zero byte.
+// The key also signs answers, whose text never begins with a zero byte.
 uint64_t signature_of(const std::string& digest, const std::string& key) {
   return load<uint64_t>(as_bytes(hmac(key, '\0' + digest)).data());
 }

@@ -129,6 +129,39 @@ TEST_F(DomainsTest, TheLastListOfAFailedLibvirtDoesNotSayWhatRuns) {
   });
 }
 
+TEST_F(DomainsTest, ALeaderCanNeitherEmptyANeighboursListNorRepeatAnOldOne) {
+  test([&]() -> Task<> {
+    proto::LibvirtAnswer old;
+    racks_->relay_answer = [&](proto::LibvirtAnswer& answer) {
+      if (answer.host() == kSource) old = answer;
+      answer.mutable_inventory()->clear_domains();
+    };
+    co_await try_await(look_at(kSource));
+    EXPECT_EQ(vm().host(), kSource);
+
+    racks_->relay_answer = nullptr;
+    racks_->start_domain(kSource, "db", 2, kGuest);
+    co_await look_at(kSource);
+    racks_->relay_answer = [old](proto::LibvirtAnswer& answer) { answer = old; };
+    co_await try_await(look_at(kSource));
+    EXPECT_EQ(vm("db").host(), kSource);
+  });
+}
+
+TEST_F(DomainsTest, ANamesakeWithAChosenUuidHidesNoDomainFromItsDrain) {
+  test([&]() -> Task<> {
+    const std::string unique =
+        ledger::unique_name(racks_->start_domain(kThird, "db", 0xb6d756430f70, kGuest).libvirt());
+    co_await look_at(kThird);
+    EXPECT_EQ(
+        ledger::unique_name(racks_->start_domain(kSource, "db", 0x97690bcedb36, kGuest).libvirt()),
+        unique);
+    co_await look_at(kSource);
+    const api::Drain done = co_await drain("r3", "r2");
+    EXPECT_EQ(done.moves().committed(), 2);
+  });
+}
+
 TEST_F(DomainsTest, NamesakesHaveUniqueNamesAndAllMove) {
   test([&]() -> Task<> {
     const std::string other =

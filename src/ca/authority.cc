@@ -158,13 +158,30 @@ std::string alternative_names(const std::vector<std::string>& addresses) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
+uint64_t serial_in(const Path& certificate) {
+  uint64_t serial = 0;
+  ASN1_INTEGER_get_uint64(
+      &serial, X509_get0_serialNumber(read_pem(certificate, PEM_read_bio_X509, X509_free).get()));
+  return serial;
+}
+
 // Leaves out the last serial. A machine's two daemons may have one name, so if that is a daemon's,
 // this also leaves out the other daemon's last. An earlier release did not record roles.
-void drop_current(std::vector<uint64_t>& serials, const Path& roles_file) {
+void drop_current(const std::string& name, std::vector<uint64_t>& serials, const Path& directory) {
   using Role = net::Identity::Role;
+  const Path roles_file = directory / "roles.txt", latest = directory / (name + ".pem");
   std::map<uint64_t, std::string> roles;
   if (std::filesystem::exists(roles_file)) {
     for (const auto& [serial, role] : read_serials(roles_file)) roles[serial] = role;
+  }
+  const auto has_role = [&](uint64_t serial) { return roles.contains(serial); };
+  if (!has_role(serials.back()) &&
+      (std::ranges::any_of(serials, has_role) ||
+       (is_regular_file(latest) && serial_in(latest) != serials.back()))) {
+    throw Error(Error::kConflict,
+                "the last `gangway certs issue` for {} has failed, so it still needs an earlier "
+                "certificate; issue it again first",
+                name);
   }
   const std::string last = roles[serials.back()];
   serials.pop_back();
@@ -264,12 +281,13 @@ net::TlsFiles Authority::issue(const net::Identity& holder,
 
   const File turn = lock(directory_);
   // First, so that no certificate exists that could not be revoked.
-  add_serial(directory_ / "roles.txt", serial, net::name_of(holder.role));
   add_serial(directory_ / "issued.txt", serial, holder.name);
   net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
                       directory_ / (holder.name + ".key")};
   replace_file(files.key, key_to_pem(key.get()), 0600);
   replace_file(files.certificate, chain, 0644);
+  // Last, so that it also shows which issues have finished.
+  add_serial(directory_ / "roles.txt", serial, net::name_of(holder.role));
   return files;
 }
 
@@ -285,7 +303,7 @@ std::vector<uint64_t> Authority::serials_of(const std::string& name) const {
 size_t Authority::revoke(const std::string& name, Which which) const {
   const File turn = lock(directory_);
   std::vector<uint64_t> serials = serials_of(name);
-  if (which == Which::kSuperseded) drop_current(serials, directory_ / "roles.txt");
+  if (which == Which::kSuperseded) drop_current(name, serials, directory_);
 
   // Another authority's list may have been appended, and its revocations must last.
   const net::RevocationLists lists = net::read_revocation_lists(revocation_list());

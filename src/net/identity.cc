@@ -211,7 +211,7 @@ void Credentials::follow_files() {
 }
 
 Identity peer_identity(const SSL* session) {
-  return identity_in(SSL_get0_peer_certificate(session));
+  return identity_in(SSL_get0_peer_certificate(session), SSL_get0_verified_chain(session));
 }
 
 std::string tls_error() {

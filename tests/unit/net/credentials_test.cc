@@ -105,6 +105,22 @@ TEST_F(CredentialsTest, RotationNeedsNoRestart) {
   EXPECT_TRUE(shake_hands(host_, control_));
 }
 
+TEST_F(CredentialsTest, AnOpenConnectionKnowsTheIntermediatesThatCanRevokeIt) {
+  EXPECT_THAT(shake_hands(control_, host_)->intermediates, testing::SizeIs(1));
+}
+
+TEST_F(CredentialsTest, AnIssueThatHasFailedSupersedesNothing) {
+  constexpr auto kSuperseded = ca::Authority::Which::kSuperseded;
+  create_directory(scratch_ / "pki/h1.key.new");
+  EXPECT_THROW(authority_.issue({"h1", Role::kHost, "r1"}), Error);
+  EXPECT_THROW(authority_.revoke("h1", kSuperseded), Error);
+  remove(scratch_ / "pki/h1.key.new");
+  authority_.issue({"h1", Role::kControl});
+  authority_.revoke("h1", kSuperseded);
+  let_files_be_noticed();
+  EXPECT_TRUE(shake_hands(host_, control_));
+}
+
 TEST_F(CredentialsTest, BadFilesLeaveTheOldOnesInForce) {
   authority_.revoke("c1");
   let_files_be_noticed();

@@ -98,10 +98,13 @@ Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
   const Semaphore::Permit permit = co_await vacating_.acquire();
   if (!is_listed_) co_await list_occupied();
   while (const std::optional<Extent> occupant = occupant_of(extent)) {
-    if (!co_await try_await(read(*occupant))) {
+    const auto failure = co_await try_await(read(*occupant));
+    if (!failure) {
       if (*occupant == extent) put_.insert(extent);
       co_return *occupant == extent;
     }
+    // A frame that only cannot be read may be sound. Nothing but its own repair may replace it.
+    if (failure->kind() != Error::kCorrupt && *occupant != extent) throw Error(*failure);
     occupied_.erase(*occupant);
   }
   put(extent, std::move(frame));

@@ -1,5 +1,6 @@
 #include "vault/log.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -154,6 +155,26 @@ TEST_F(Logs, KeepAFrameThatLiesOverOneThatHasGone) {
   result_of(log_->sync());
   EXPECT_FALSE(result_of(log_->put_if_vacant(at(20), small)));
   EXPECT_TRUE(result_of(log_->put_if_vacant(at(kPages + 1), small)));
+  result_of(log_->sync());
+  expect_frame(0);
+}
+
+TEST_F(Logs, KeepAFrameThatOnlyCannotBeRead) {
+  const Frame small = frame_of(key_of(kLog), 7, 1);
+  const Extent inside = Extent::at(4 * kBlockSize, small.bytes().size());
+  put(0);
+  result_of(log_->sync());
+  EXPECT_FALSE(result_of(log_->put_if_vacant(inside, small)));
+  const auto reopen = [&](int flags) {
+    const File other = File::open(path_, flags);
+    std::error_code closed;
+    for (const Path& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+      if (equivalent(open, path_, closed)) dup2(other.descriptor(), std::stoi(open.filename()));
+    }
+  };
+  reopen(O_WRONLY);
+  EXPECT_THROW(result_of(log_->put_if_vacant(inside, small)), Error);
+  reopen(O_RDWR);
   result_of(log_->sync());
   expect_frame(0);
 }

@@ -86,4 +86,10 @@ void replace_guarded(const Path& path, std::string_view content) {
   }
 }
 
+void remove_guarded(const Path& path) {
+  const File directory = open_guarded(path.parent_path(), O_PATH | O_DIRECTORY);
+  if (::unlinkat(directory.descriptor(), path.filename().c_str(), 0) != 0 && errno != ENOENT)
+    throw system_error("removing " + path.string());
+}
+
 }  // namespace gangway

@@ -18,5 +18,6 @@ Path name_of_open(const File& file);
 
 std::string read_guarded(const Path& path, size_t max_bytes);
 void replace_guarded(const Path& path, std::string_view content);  // as replace_file()
+void remove_guarded(const Path& path);  // of a file, if its directory has one of that name
 
 }  // namespace gangway

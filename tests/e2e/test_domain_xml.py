@@ -77,9 +77,10 @@ def test_what_is_a_domains_own_needs_no_entry(lab):
 def test_what_a_neighbour_has_is_refused_by_the_dry_run(lab):
     fleet = Fleet(lab)
     cases = {"w": AGENT.format("web-1"), "web": LOG.format("web-1"), "tap": TAP, "vnc": VNC}
+    cases["idle-tap"] = idle = TAP.replace("web-eth0", "first-eth0")
     for host in OTHERS:
         fleet.start(host, "web-1", devices=cases["w"] + TAP + VNC)
-        fleet.connection(host).defineXML(xml("first").replace("</os>", UEFI))
+        fleet.connection(host).defineXML(xml("first", devices=idle).replace("</os>", UEFI))
     for name, devices in cases.items():
         fleet.start(SOURCE, name, devices=devices)
     start_renamed(fleet)

@@ -63,7 +63,8 @@ void serve_driver(const Path& socket, uint32_t user, Answer answer) try {
   ::unlink(socket.c_str());
   Local::acceptor acceptor(loop(), Local());
   acceptor.bind(socket.native());
-  if (::chmod(socket.c_str(), 0600) != 0 || ::chown(socket.c_str(), user, -1) != 0)
+  // That user may own the directory, and so put a link in the socket's place.
+  if (::lchmod(socket.c_str(), 0600) != 0 || ::lchown(socket.c_str(), user, -1) != 0)
     throw system_error("giving " + socket.string() + " to nova.user");
   acceptor.listen();
   spawn("listening for Nova's driver", accept_all(std::move(acceptor), std::move(answer)));

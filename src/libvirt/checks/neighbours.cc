@@ -93,6 +93,9 @@ std::multimap<std::string, OthersDisk> names_in_use(virConnectPtr connection) {
     for (const pugi::xml_node version : xml.children("domain")) {
       for (const Belonging& state : state_files_of(version))
         names.emplace("write " + state.path.string(), user);
+      for (const std::string& use : taps_and_ports_of(version, /*also_chosen=*/false)) {
+        if (use.starts_with("tap ")) names.emplace(use, user);
+      }
     }
     for (const auto& found : xml.select_nodes("//log/@file|//source/@path|//@socket"))
       names.emplace("write " + pugi::xpath_query(".").evaluate_string(found), user);

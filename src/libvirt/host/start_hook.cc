@@ -1,6 +1,7 @@
 #include "libvirt/host/start_hook.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -79,7 +80,10 @@ void write_start_hook() {
 
 void reload_libvirtd() {
   const std::optional<pid_t> libvirtd = find_libvirtd();
-  if (libvirtd && handles_sighup(*libvirtd)) ::kill(*libvirtd, SIGHUP);
+  if (!libvirtd) return;
+  const auto process = guest::Process::open(*libvirtd);  // its number may have passed to another
+  if (process && find_libvirtd() == libvirtd && handles_sighup(*libvirtd))
+    ::syscall(SYS_pidfd_send_signal, process->pidfd(), SIGHUP, nullptr, 0);
 }
 
 void put_start_hook_in_force(const std::function<void()>& call_libvirtd) {

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/guarded_file.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/labelled_files.h"
 #include "libvirt/checks/left_state.h"
@@ -313,7 +314,7 @@ void Incoming::remove_files(const std::string& uri, const std::string& uuid, con
       return find_domain(to, uuid) || is_file_of_another(to, uuid, nvram);
     };
     if (!Connection::shared(uri).call("looking for a domain", uuid, is_in_use))
-      ::unlink(nvram.c_str());
+      remove_guarded(nvram);
   } catch (const Error& error) {
     spdlog::warn("{}; its file of firmware variables stays: uuid={}", error.what(), uuid);
   }

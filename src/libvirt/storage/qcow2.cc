@@ -35,15 +35,19 @@ std::optional<Qcow2Header> read_qcow2_header(const Path& image) {
   constexpr size_t kBackingAt = 12, kBackingBytesAt = 16, kFeaturesAt = 76, kLengthAt = 100;
   const std::string header = read_start(image);
   const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
+  // As for QEMU and the kernel, a name ends at a NUL. So what is checked is what is opened.
+  const auto name = [&](size_t at, size_t bytes) {
+    return Path(header.substr(at, std::min(bytes, header.find('\0', at) - at)));
+  };
   if (number(0) != kMagic) return std::nullopt;
   Qcow2Header found;
   if (const size_t at = number(kBackingAt); at != 0 && at < header.size())
-    found.backing_file = image.parent_path() / header.substr(at, number(kBackingBytesAt));
+    found.backing_file = image.parent_path() / name(at, number(kBackingBytesAt));
   if (number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return found;
   for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
        at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
     if (number(at) != kDataFileName) continue;
-    found.data_file = "/" / Path(header.substr(at + 8, number(at + 4)));
+    found.data_file = "/" / name(at + 8, number(at + 4));
     return found;
   }
   throw Error(Error::kConflict, "its image has a data file whose name cannot be found");

@@ -36,6 +36,7 @@ TEST_F(GuardedFile, AnotherUsersLinkIsNotFollowed) {
   const Path folder = link_of_nobody("private", "folder");
   EXPECT_THROW(read_guarded(folder / "file", 100), Error);
   EXPECT_THROW(replace_guarded(folder / "file", "other"), Error);
+  EXPECT_THROW(remove_guarded(folder / "file"), Error);
   fs::create_symlink("folder/file", root / "roots");
   EXPECT_THROW(read_guarded(root / "roots", 100), Error);
   EXPECT_EQ(read_file(secret), "secret");
@@ -45,6 +46,8 @@ TEST_F(GuardedFile, RootsLinkIsFollowed) {
   fs::create_symlink("./private/../private/", root / "folder");
   EXPECT_EQ(read_guarded(root / "folder/file", 100), "secret");
   EXPECT_EQ(resolve_guarded(root / "folder/missing"), root / "private/missing");
+  remove_guarded(root / "folder/file");
+  EXPECT_FALSE(fs::exists(secret));
 }
 
 TEST_F(GuardedFile, ALinkInThePlaceOfTheDraftIsNotWrittenThrough) {

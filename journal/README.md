@@ -87,6 +87,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [verdicts](verdicts.md) | A domain's record lasts for one move, and its verdict for both ends |
 | [upgrade](upgrade.md) | The upgrade from protocols 5 and 6 |
 | [store-removal](store-removal.md) | Removing a control host |
+| [store-revocation](store-revocation.md) | Cutting a revoked member off |
 
 ## Security
 
@@ -97,6 +98,9 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [sanitizers.md](sanitizers.md) | What the sanitizers found in the tests, and in daemons with domains |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
 | [fetch-tickets.md](fetch-tickets.md) | Showing a holder that a page was offered: more bytes, signatures or a MAC |
+| [deposing-a-leader](deposing-a-leader.md) | When the coordinator replaces a rack's leader |
+| [others-names](others-names.md) | Where a daemon acts on a name that another party chose |
+| [hostile-limits](hostile-limits.md) | What a hostile host can still do, against what is promised |
 | [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |
 
 ## Real guests

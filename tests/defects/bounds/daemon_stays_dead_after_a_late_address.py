@@ -5,8 +5,6 @@ switch is up throughout. With `literal` host.toml has the host's own address.
 The host has its address from DHCP. To save time, its boot waits 20 s for that, and not 120 s.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
 # Slow: it boots whole machines.
 
 import sys

@@ -4,8 +4,6 @@ then, libvirtd waits 20 s for each disk, and lists no domains meanwhile. With `c
 mount with NFS 4.2.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H5
 # Slow: it boots whole machines.
 
 import time

@@ -5,8 +5,6 @@ usual mode 0711. So the search fails, silently, and the domain starts on its old
 `control` the directory has the mode 0755.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: K3
 # Slow: it boots whole machines.
 
 import re

@@ -25,3 +25,5 @@ With `--reboots`, a rack's control hosts must now reboot too, and a failed comma
   Killing the command when a domain appears would break each patch whose reboot starts a domain with autostart.
 - **A control host's `rack` that resembles no rack.** The manual allows any name for a rack without hosts for guests. If each such name counted as any rack, a site with its control hosts in a management rack could drain no rack.
 - **A finished drain's list of inactive domains changes.** It is part of the answer "safe", which is asked afresh. A frozen list omitted a later definition: `tests/defects/answers/later_answer_omits_a_new_definition.py`.
+- **A replica that was ordered just before a cordon still arrives.** No drain calls its host safe meanwhile. The ledger lists such an order just like a holder whose disk has failed,
+  and such a host is likely to be cordoned. To withdraw the order would forget a replica before enough others are whole.

@@ -7,6 +7,7 @@ add_dependencies(tests test-programs)
 
 # These get the label "long", which moves them from `make test` to `make test-long`.
 string(JOIN : long_tests
+       CordonOrdersTest.*
        CancelSwitchover.MoveIsAbortedAtItsFourthLatePause
        CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound
        CancelledMove.RepliesAreWaitedForHoweverLowTheCap

@@ -160,13 +160,18 @@ void settle(Invocation& invocation, const Options& options) {
                                     options.name, options.host, settled.uuid()));
 }
 
-void remove_guests(Invocation& invocation, const Options& options) {
-  // The API lets an unknown name pass, so that the request can be repeated. Here it is a typo.
+// A mistyped name must stop a command before that has changed any of the other guests.
+void check_guests_exist(Invocation& invocation, const Options& options) {
   const auto known = invocation.client().call<api::AllVms>("GET /v1/vms");
   for (const std::string& name : options.names) {
     if (std::ranges::count(known.vms(), name, &api::Vm::name) > 0) continue;
     throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
   }
+}
+
+void remove_guests(Invocation& invocation, const Options& options) {
+  check_guests_exist(invocation,
+                     options);  // the API lets it pass, so that a request can be repeated
   wait_for_guests(invocation.client(), "POST /v1/vms/delete", names_in(options));
   invocation.show({{"deleted", options.names}},
                   fmt::format("Deleted {}.", counted(options.names.size(), "guest")));
@@ -185,6 +190,7 @@ void label(Invocation& invocation, const Options& options) {
   if (options.tenant) request.set_tenant(*options.tenant);
   if (options.isolated) request.set_isolated(*options.isolated);
   if (options.group) request.set_group(*options.group);
+  if (options.names.size() > 1) check_guests_exist(invocation, options);
   api::VmList labelled;
   for (const std::string& name : options.names) {
     request.set_name(name);

@@ -66,6 +66,8 @@ class CordonOrdersTest : public CoordinatorTest {
 
   Task<> advance(Person& person) {
     const Roll roll = co_await RollApi(coordinator()).advance(person.roll, person.name);
+    if (roll.state() == Roll::DONE && (people_[0].relies || people_[1].relies))
+      done_.insert(roll.id());
     if (roll.racks(0).step() == Roll::Rack::CHECKING) report(person, Roll::Rack::CHECKING);
     person.is_in_doubt =
         roll.racks(0).step() == Roll::Rack::RUNNING && roll.racks(0).failure().empty();
@@ -90,13 +92,16 @@ class CordonOrdersTest : public CoordinatorTest {
     if (choice < 2) co_return co_await drain_as(person);
     if (choice < 6) co_return co_await give_up(person, choice < 4);
     if (choice < 13) co_return co_await advance(person);
-    if (choice == 13) {
+    // Most rolls are left alone, or none would reach its end.
+    const auto runs = [](auto& each) { return each.second.record.state() == Roll::RUNNING; };
+    const bool meddles = person.random() % 8 == 0;
+    if (choice == 13 && meddles) {
       api::CancelRoll cancel;
       cancel.set_id(people_[person.random() % 2].roll.id());
       co_await RollApi(coordinator()).cancel(cancel, person.name);
     } else if (std::exchange(person.command_runs, false)) {
       report(person, Roll::Rack::RUNNING);
-    } else {
+    } else if (meddles || std::ranges::none_of(coordinator().records().rolls.all(), runs)) {
       co_await start_roll(person);
     }
   }
@@ -113,7 +118,10 @@ class CordonOrdersTest : public CoordinatorTest {
     }
   }
 
-  bool is_over() const { return HasFailure() || std::min({safes_, commands_, openings_}) >= 5; }
+  int rarest() const {
+    return std::min<int>({safes_, commands_, openings_, static_cast<int>(done_.size())});
+  }
+  bool is_over() const { return HasFailure() || rarest() >= 4; }
 
   Task<> work(Person& person) {
     for (int turn = 1; turn < kMaxTurns && !is_over(); ++turn) {
@@ -126,6 +134,7 @@ class CordonOrdersTest : public CoordinatorTest {
 
   std::array<Person, 2> people_{{{"ada", std::mt19937(1)}, {"bob", std::mt19937(2)}}};
   int safes_ = 0, commands_ = 0, openings_ = 0;
+  Names done_;  // the rolls that were seen to be done while somebody relied on the rack
   bool was_open_ = true;
 };
 
@@ -134,7 +143,7 @@ TEST_F(CordonOrdersTest, NoGuestEntersARackOnWhichSomebodyRelies) {
     TaskGroup administrators;
     for (Person& person : people_) administrators.start(work(person));
     co_await administrators.join();
-    EXPECT_GT(std::min({safes_, commands_, openings_}), 0);
+    EXPECT_GT(rarest(), 0);
   });
 }
 

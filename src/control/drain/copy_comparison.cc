@@ -1,10 +1,13 @@
 #include "control/drain/copy_comparison.h"
 
+#include <absl/strings/numbers.h>
+
 namespace gangway::control {
 namespace {
 
 // The words of these needs and their answers are those of libvirt/checks/foresight.h.
 constexpr std::string_view kContent = "content ";
+constexpr char kUnopened[] = "unopened ";
 constexpr char kUnknown[] = "?";
 constexpr char kUnreadable[] = "!";
 constexpr Duration kLeastTimeout = 2s;
@@ -14,16 +17,21 @@ using Digests = std::map<std::string, std::map<std::string, std::string>>;  // b
 struct Copy {
   const api::PlannedMove& move;
   std::string file;  // SAMPLE PATH
-  std::string path() const { return excerpt(file.substr(file.find(' ') + 1)); }
+  std::string name() const { return file.substr(file.find(' ') + 1); }
+  std::string path() const { return excerpt(name()); }
 };
 
-std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan) {
+std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan,
+                                  bool only_unopened) {
   std::vector<Copy> copies;
   for (const Plan::Step& step : plan.steps) {
     const proto::GuestRecord* guest = cluster.records.guest(step.move.guest());
     if (guest == nullptr || step.move.destination().empty()) continue;
-    for (const std::string& need : guest->definition().libvirt().needs()) {
-      if (need.starts_with(kContent)) copies.push_back({step.move, need.substr(kContent.size())});
+    const auto& needs = guest->definition().libvirt().needs();
+    for (const std::string& need : needs) {
+      if (!need.starts_with(kContent)) continue;
+      const Copy copy{step.move, need.substr(kContent.size())};
+      if (!only_unopened || has(needs, kUnopened + copy.name())) copies.push_back(copy);
     }
   }
   return copies;
@@ -50,8 +58,8 @@ Task<> ask_for(ClusterView& cluster, std::string kind, Digests& digests, Time de
 }  // namespace
 
 Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, const Plan& plan,
-                                    Time deadline) {
-  const std::vector<Copy> copies = possible_copies(cluster, plan);
+                                    Time deadline, bool only_unopened) {
+  const std::vector<Copy> copies = possible_copies(cluster, plan, only_unopened);
   if (copies.empty()) co_return CopyComparison();
   Digests duplicates, originals;
   for (const Copy& copy : copies) duplicates[copy.move.destination()][copy.file] = kUnknown;
@@ -77,17 +85,31 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, co
       comparison.undecided[move.guest()] =
           fmt::format("{} has yet to be compared with its copy on {}; repeat the dry run",
                       copy.path(), move.destination());
+      auto& readings = comparison.readings[move.guest()];
+      for (const auto& [host, answer] :
+           {std::pair(move.source(), original), {move.destination(), duplicate}}) {
+        int percent = 0;
+        if (answer.starts_with('=')) continue;
+        const bool is_told =
+            answer.starts_with(kUnknown) && absl::SimpleAtoi(answer.substr(1), &percent);
+        readings[fmt::format("{} on {}", copy.path(), host)] = is_told ? std::min(percent, 100) : 0;
+      }
     } else if (duplicate != original) {
       checks.rule_out(
           move.guest(), move.destination(),
           fmt::format("has another base image or medium at {}, with other content", copy.path()));
-      comparison.has_ruled_out = true;
+      comparison.ruled_out.insert(move.guest());
       comparison.undecided[move.guest()] =
           fmt::format("{} differs on {}, and other hosts have yet to be tried; repeat the dry run",
                       copy.path(), move.destination());
     }
   }
   co_return comparison;
+}
+
+bool has_unopened_copy(const proto::GuestDefinition& guest) {
+  return std::ranges::any_of(guest.libvirt().needs(),
+                             [](const std::string& need) { return need.starts_with(kUnopened); });
 }
 
 }  // namespace gangway::control

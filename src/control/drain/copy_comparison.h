@@ -7,12 +7,17 @@ namespace gangway::control {
 // A plan goes by a sample of each base image or medium of which a destination has its own copy, but
 // a move compares all of it. So the dry run has those hosts read all of it too that its plan uses.
 struct CopyComparison {
-  bool has_ruled_out = false;                    // some destination, so the plan is out of date
+  Names ruled_out;                               // the guests whose destination will not do
   std::map<std::string, std::string> undecided;  // by guest: what is not known yet
+  // By guest: the readings that it awaits, each with how many percent are done.
+  std::map<std::string, std::map<std::string, int>> readings;
 };
 
 // It waits for no reading: those go on in the background, and a later call finds their results.
 Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, const Plan& plan,
-                                    Time deadline);
+                                    Time deadline, bool only_unopened = false);
+
+// Whether its next boot has such a file, which no QEMU has open.
+bool has_unopened_copy(const proto::GuestDefinition& guest);
 
 }  // namespace gangway::control

@@ -1,5 +1,7 @@
 #include "control/drain/definitions.h"
 
+#include <absl/strings/match.h>
+
 #include "control/drain/tombstone.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
@@ -16,6 +18,7 @@ constexpr size_t kMaxHostsAsked = 32;
 constexpr int kMaxListed = 500;  // they go into the drain's record
 // The waits between them add up to 31 s, which outlasts a restart of a daemon.
 constexpr int kMaxAttempts = 6;
+constexpr size_t kMaxReadingSteps = 1000;
 constexpr Duration kQuestionTimeout = 15s;
 constexpr Duration kMoveTimeout = 90s;
 constexpr Duration kSettleWait = 20s;
@@ -222,10 +225,19 @@ Task<> Definitions::move_all(std::vector<Domain> domains) {
 }
 
 Task<> Definitions::move(Domain domain) {
-  Names failed_hosts;
+  Names failed_hosts, readings;
   for (int attempt = 1;
        state_.record.state() == proto::DrainRecord::RUNNING && !cluster_.term.over(); ++attempt) {
+    const Names failed_before = failed_hosts;
     const auto error = co_await try_await(try_to_move(domain, failed_hosts));
+    // Such an error says how far the host has come. An attempt that got further has not failed.
+    if (error && absl::StrContains(error->what(), " is still being read") &&
+        readings.size() < kMaxReadingSteps && readings.insert(error->what()).second) {
+      failed_hosts = failed_before;
+      attempt = 0;
+      state_.stall.restart(now());
+      continue;
+    }
     if (!error || error->kind() == Error::kInvalid || attempt == kMaxAttempts) {
       ended_[domain] = error ? error->what() : "";
       state_.stall.restart(now());

@@ -69,6 +69,7 @@ bool is_restoring_across(const Records& records, const std::string& rack) {
 // to run, and would share the destinations equally. The largest source would then be left to finish
 // alone, on its one uplink. So each gets a number of moves in proportion to what it has left.
 void Dispatcher::step() {
+  copies_.step();
   double bytes_left = 0;
   uint64_t sending = 0;
   for (auto& [rack, source] : state_.sources) {
@@ -202,7 +203,7 @@ bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host)
          cluster_.racks.live(entry.source) &&
          cluster_.why_held_on_host(entry.name, entry.source).empty() &&
          (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
-         state_.survey.hosts().may_start(entry.name, host) &&
+         state_.survey.hosts().may_start(entry.name, host) && copies_.lets_pass(entry, host) &&
          cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/drain/copy_gate.h"
 #include "control/drain/intakes.h"
 #include "control/drain/replanner.h"
 
@@ -44,6 +45,7 @@ class Dispatcher {
   ClusterView& cluster_ = state_.cluster;
   Replanner& replanner_;
   mutable Intakes intakes_;
+  mutable CopyGate copies_{state_};
   const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
 };
 

@@ -237,7 +237,7 @@ Task<Plan> plan_with_same_copies(ClusterView& cluster, const Survey& survey, Pla
         plan.totals.add_obstacles(fmt::format("{}: {}", guest, reason));
       co_return plan;
     }
-    if (!copies.has_ruled_out) {
+    if (copies.ruled_out.empty()) {
       co_await sleep(kAskAgain);
       continue;
     }

@@ -38,6 +38,7 @@ struct LeavingGuest {
   bool cannot_move = false;    // as in Plan::Step
   std::string pause_unfit;     // why its pause cannot fit, if it cannot
   std::optional<Time> pause_unfit_since;
+  std::string awaited_reading;  // see CopyGate
 
   // Whether its manager has prepared that destination: see control/nova/hooks.h.
   enum class Manager { kNone, kUnasked, kBusy, kReady };

@@ -43,6 +43,8 @@ api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
     const std::string& last = entry.retry.last_failure;
     straggler.set_reason(entry.why_no_place() +
                          (last.empty() ? "" : "; its last attempt failed: " + last));
+  } else if (!entry.awaited_reading.empty()) {
+    straggler.set_reason(entry.awaited_reading);
   } else if (entry.retry.needs_solo_retry()) {
     straggler.set_reason("it will be tried alone, after a delay: " + entry.retry.last_failure);
   }

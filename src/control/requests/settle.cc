@@ -70,6 +70,7 @@ struct Settlement {
   void check_former_keepers() const;
   void check_no_rival() const;
   Task<> check_storage();
+  Task<> check_state();
   Task<> check_keeper();
   Task<> write(std::string actor);
 
@@ -178,6 +179,31 @@ Task<> Settlement::check_storage() {
   }
 }
 
+// `virsh migrate` leaves a TPM's state and firmware variables behind with the definition.
+Task<> Settlement::check_state() {
+  const auto may_be_latest = [&](const UnsettledMove& move) {
+    const proto::MoveRecord& record = move.record;
+    if (keeper == record.source() || keeper == record.domain().keeper()) return true;
+    if (keeper == record.destination())
+      return move.kind == kUnknown || record.handed_over_unix_ms() != 0;
+    // An older store does not know of the move that has taken it on from there.
+    return move.kind == kUnknown && survey.of(record.source()).listing &&
+           survey.of(record.destination()).listing;
+  };
+  if (!listing.domains.contains(uuid) || has_latest_definition() ||
+      std::ranges::any_of(moves, may_be_latest))
+    co_return;
+  const std::vector needs{"stateless " + uuid};
+  const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
+  if (!unmet) throw Error(Error::kConflict, "{} does not answer", keeper);
+  if (unmet->front().empty()) co_return;
+  throw Error(Error::kConflict,
+              "{} {}, which may be older than the guest's. Wait for the host that ran {} last. Or "
+              "move that away, settle the domain, and put the state that it is to have there "
+              "before you start it",
+              keeper, unmet->front(), name);
+}
+
 // Has the keeper try all that it will have to do.
 Task<> Settlement::check_keeper() {
   const proto::GuestDefinition& domain = moves.back().record.domain().definition();
@@ -253,7 +279,7 @@ Task<> Settlement::write(std::string actor) {
 Moves reopen_last_move(const ClusterView& cluster, const api::SettleVm& request,
                        const std::string& uuid, bool is_listed) {
   const std::string& name = request.name();
-  const proto::MoveRecord* last = last_move_of(cluster.ledger, uuid);
+  const proto::MoveRecord* last = cluster.ledger.last_move_of(uuid);
   if (!cluster.records.moving_as(uuid).empty())
     throw Error(Error::kConflict, "{} is still moving; `gangway vm list` says what it waits for",
                 name);
@@ -338,6 +364,7 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
     settlement.check_former_keepers();
     settlement.check_no_rival();
     co_await settlement.check_storage();
+    co_await settlement.check_state();
     co_await settlement.check_keeper();
     co_await settlement.write(actor);
   }

@@ -107,8 +107,4 @@ std::map<std::string, std::vector<UnsettledMove>> find_unsettled(const ClusterVi
   return by_uuid;
 }
 
-const proto::MoveRecord* last_move_of(const ledger::Ledger& ledger, const std::string& uuid) {
-  return last_move(ledger, [&](const auto& domain) { return domain.libvirt().uuid() == uuid; });
-}
-
 }  // namespace gangway::control

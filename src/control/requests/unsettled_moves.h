@@ -24,6 +24,4 @@ std::string uuid_to_settle(const ClusterView& cluster, const std::string& name);
 std::map<std::string, std::vector<UnsettledMove>> find_unsettled(const ClusterView& cluster,
                                                                  const HostSurvey& survey);
 
-const proto::MoveRecord* last_move_of(const ledger::Ledger& ledger, const std::string& uuid);
-
 }  // namespace gangway::control

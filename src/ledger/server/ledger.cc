@@ -38,6 +38,11 @@ const auto& unsettled_ends(const proto::MoveRecord* move) {
   return (move != nullptr ? *move : proto::MoveRecord::default_instance()).domain().unsettled();
 }
 
+std::vector<std::string> uuid_in(const proto::MoveRecord* move) {
+  if (move == nullptr || !move->has_domain()) return {};
+  return {move->domain().definition().libvirt().uuid()};
+}
+
 }  // namespace
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
@@ -66,6 +71,7 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
       if (--entry->second == 0) destinations_.erase(entry);
     }
     reindex(unsettled_by_host_, name, unsettled_ends(before), unsettled_ends(after));
+    reindex(moves_by_domain_, name, uuid_in(before), uuid_in(after));
     winding_down_.erase(name);
     if (after != nullptr && is_winding_down(*after)) winding_down_.insert(name);
   });
@@ -96,6 +102,15 @@ const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
 
 const std::set<std::string>& Ledger::unsettled_moves_of(std::string_view host) const {
   return names_of(unsettled_by_host_, host);
+}
+
+const proto::MoveRecord* Ledger::last_move_of(std::string_view uuid) const {
+  const proto::MoveRecord* last = nullptr;
+  for (const std::string& name : names_of(moves_by_domain_, uuid)) {
+    const proto::MoveRecord* move = moves.find(name);
+    if (move && (!last || last->decided_unix_ms() < move->decided_unix_ms())) last = move;
+  }
+  return last;
 }
 
 std::string Ledger::unreadable_record_about(const std::string& host) const {

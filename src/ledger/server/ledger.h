@@ -69,6 +69,9 @@ class Ledger {
 
   // The keys in `moves` of the domains' moves that wait for this host to settle.
   const std::set<std::string>& unsettled_moves_of(std::string_view host) const;
+  // The domain's move that was decided last, of those that `moves` still has. Null if there is
+  // none.
+  const proto::MoveRecord* last_move_of(std::string_view uuid) const;
 
   // A number that two stores have in common only if the same hosts are registered in both.
   uint64_t hosts_digest() const { return hosts_digest_; }
@@ -118,6 +121,7 @@ class Ledger {
   std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
   absl::node_hash_map<std::string, std::set<std::string>> unsettled_by_host_;
+  absl::node_hash_map<std::string, std::set<std::string>> moves_by_domain_;
   absl::node_hash_map<std::string, std::set<std::string>> hosts_by_rack_;
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host

@@ -9,6 +9,7 @@
 
 #include "libvirt/checks/own_files.h"
 #include "libvirt/checks/refusals.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/open_disks.h"
 #include "page/digest.h"
@@ -82,20 +83,8 @@ class Originals {
 
 std::string tell_digest(const Path& path) {
   const std::optional<std::string> digest = poll_digest(path);
-  if (!digest) return "?";
+  if (!digest) return fmt::format("?{}", percent_read(path));
   return digest->empty() ? "!" : "=" + absl::BytesToHexString(*digest);
-}
-
-// `name` is a path or POOL/VOLUME. Empty if that is no file of this host.
-Path file_named(virConnectPtr connection, const std::string& name) {
-  if (name.starts_with('/')) return name;
-  try {
-    pugi::xml_document document;
-    const Path path = path_of_volume(connection, add_volume_source(document, name));
-    return path.is_absolute() ? path : Path();
-  } catch (const Error&) {
-    return {};
-  }
 }
 
 }  // namespace
@@ -144,7 +133,7 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
   for (const auto& [path, written] : find_data_files(connection, live)) {
     if (!written) add_content(path, path);
   }
-  for (const Path& path : copies) add_content(path, path);
+  for (const Path& name : copies) add_content(name, file_named(connection, name));
   domain.add_needs("welcome " + mark_of(domain.uuid()));
   size_t bytes = domain.ByteSizeLong();
   for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;

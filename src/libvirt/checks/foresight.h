@@ -7,8 +7,8 @@
 //   content SAMPLE PATH  a file that it only reads has the same size, and the same sample of
 //   content welcome MARK         its QEMU has not just refused the domain (refusals.h)
 //
-// The dry run also has all of such a file read (control/drain/copy_comparison.h). It asks with the
-// words of the need `content`, and the answer is "=DIGEST", "?" while the file is being read, or
+// A drain also has all of such a file read (control/drain/copy_comparison.h). It asks with the
+// words of the need `content`, and the answer is "=DIGEST", "?PERCENT" while it is being read, or
 // "!" if it cannot be read:
 //
 //   duplicate SAMPLE PATH  for a destination. No answer if it has no copy, or the sample has told

@@ -11,6 +11,7 @@
 #include "libvirt/checks/neighbours.h"
 #include "libvirt/checks/own_files.h"
 #include "libvirt/storage/belongings.h"
+#include "libvirt/storage/identity.h"
 #include "libvirt/storage/tpm.h"
 #include "libvirt/storage/variables_file.h"
 
@@ -124,6 +125,17 @@ void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const
   if (DomainHandle(virDomainLookupByName(connection, name.c_str()))) return;
   if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
   for (const Path& path : found) set_aside(connection, uuid, path, allowed);
+}
+
+std::string why_not_stateless(virConnectPtr connection, const std::string& uuid) {
+  const DomainHandle domain = find_domain(connection, uuid);
+  if (!domain) return "";
+  std::vector<std::string> found;
+  for (const Belonging& state : state_files_of(versions_of(domain).last_child())) {
+    if (is_on_local_storage(state.path))
+      found.push_back(fmt::format("{} at {}", name_of_state(state), state.path.string()));
+  }
+  return found.empty() ? "" : fmt::format("has {}", fmt::join(found, " and "));
 }
 
 }  // namespace gangway::libvirt

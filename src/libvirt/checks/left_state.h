@@ -17,4 +17,8 @@ void show_reach_of_state(const std::string& host, pugi::xml_node domain);
 // only state that is new to it counts.
 void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const Allowed& allowed);
 
+// The need `stateless UUID`: this host's definition of that domain would find no such state on this
+// host's own disks. As Needs::why_unmet().
+std::string why_not_stateless(virConnectPtr connection, const std::string& uuid);
+
 }  // namespace gangway::libvirt

@@ -110,6 +110,15 @@ void set_image(pugi::xml_node disk, const Path& old, Image image, Neighbours& ne
   require_image(target, image.file);
   if (const auto known = layer_below(disk, image.file); known && image.format.empty())
     image.format = format_in(known);
+  if (image.format.empty() ? has_other_header(image.file)
+                           : image.format != "raw" && image.format != "qcow2") {
+    throw Error(
+        Error::kInvalid,
+        "--disk {0}: that file may have another format than raw or qcow2. If it is raw, say "
+        "{0}=raw:FILE. Otherwise first give the domain that disk on this host, with `virsh "
+        "define` or `virsh edit`",
+        target);
+  }
   const bool is_qcow2 = image.format != "raw" && read_qcow2_header(image.file);
   if (image.format == "qcow2" && !is_qcow2)
     throw Error(Error::kInvalid, "--disk {}: that file is no qcow2 image", target);

@@ -25,37 +25,37 @@ std::optional<std::string> digest_by(Time deadline, const Path& path) {
 
 Error still_reading(const Path& path) {
   return {Error::kUnknown,
-          "{:.200} is still being read, to compare it with the other host's; try again",
-          path.string()};
+          "{:.200} is still being read, to compare it with the other host's ({}%); try again",
+          path.string(), percent_read(path)};
 }
 
 // Another need tells of a file that is missing. Any host can ask, so a forbidden file is not read.
-std::string why_not_whole(const std::string& need, const Allowed& allowed, Time deadline) {
+std::string why_not_whole(virConnectPtr connection, const std::string& need, const Allowed& allowed,
+                          Time deadline) {
   std::istringstream words(need);
-  std::string kind, first, path;
-  std::getline((words >> kind >> first).ignore(), path, '\0');
-  const Path theirs = first;
+  std::string kind, first, name;
+  std::getline((words >> kind >> first).ignore(), name, '\0');
+  const Path theirs = first, path = file_named(connection, name);
+  if (path.empty()) return "";
   const auto identity = storage_identity(path);
   if (identity == theirs.parent_path().string()) return "";
-  if (std::string reason = why_forbidden("read " + path, allowed); !reason.empty() || !identity)
+  if (std::string reason = why_forbidden("read " + path.string(), allowed);
+      !reason.empty() || !identity)
     return reason;
   const auto digest = digest_by(deadline, path);
   if (!digest) throw still_reading(path);
-  if (digest->empty()) return fmt::format("cannot read {:.200}, to compare it", path);
+  if (digest->empty()) return fmt::format("cannot read {:.200}, to compare it", name);
   if (digest == theirs.filename().string()) return "";
-  return fmt::format("has another base image or medium at {:.200}, with other content", path);
+  return fmt::format("has another base image or medium at {:.200}, with other content", name);
 }
 
 }  // namespace
 
 NextBoot::NextBoot(virConnectPtr connection, pugi::xml_node definition, pugi::xml_node running) {
   using enum Belonging::Kind;
-  const pugi::xpath_node other_format = definition.select_node(
-      "devices/disk[source[@file|@dev|@volume]]/driver/@type[.!='raw' and .!='qcow2']");
-  if (!running && other_format)
-    throw Error(Error::kInvalid, "a disk has the format {}", other_format.attribute().value());
   for (const Belonging& item : belongings_of(connection, definition, running)) {
     const std::string path = item.path;
+    const std::string name = item.volume.empty() ? path : item.volume;
     const auto identity = storage_identity(path);
     const bool may_be_copy =
         item.kind == kMedium || item.kind == kKernel || (item.kind == kBase && running);
@@ -72,11 +72,14 @@ NextBoot::NextBoot(virConnectPtr connection, pugi::xml_node definition, pugi::xm
       obstacle_ = kSharedTpm;
     } else if (may_be_copy && is_local_storage(*identity) &&
                std::filesystem::is_regular_file(path)) {
-      if (!item.is_optional) copies_.insert(path);
+      if (!item.is_optional) copies_.insert(name);
       // A kernel is compressed, so its sample tells it from another.
-      if (item.kind != kKernel) images_.insert(path);
+      if (item.kind == kKernel) continue;
+      images_[name] = path;
+      needs_.insert("unopened " + name);
     } else if (!item.is_optional) {
-      same_files_.insert(fmt::format("storage {} {}", *identity, path));
+      needs_.insert(
+          fmt::format("{} {} {}", item.volume.empty() ? "storage" : "volume", *identity, name));
     }
   }
 }
@@ -84,26 +87,29 @@ NextBoot::NextBoot(virConnectPtr connection, pugi::xml_node definition, pugi::xm
 std::set<std::string> NextBoot::read_copies() const {
   const Time deadline = now() + kPatience;
   std::set<std::string> needs;
-  for (const Path& path : images_) {
+  for (const auto& [name, path] : images_) {
     const auto digest = digest_by(deadline, path);
     if (!digest) throw still_reading(path);
     if (digest->empty()) throw Error(Error::kFailed, "{:.200} cannot be read", path.string());
-    needs.insert(fmt::format("whole {}/{} {}", storage_identity(path).value_or("gone"), *digest,
-                             path.string()));
+    needs.insert(
+        fmt::format("whole {}/{} {}", storage_identity(path).value_or("gone"), *digest, name));
   }
   return needs;
 }
 
-std::string foresee_whole(const std::string& need, const Allowed& allowed) try {
-  return why_not_whole(need, allowed, now() + kPatienceOfPlan);
+std::string foresee_whole(virConnectPtr connection, const std::string& need,
+                          const Allowed& allowed) try {
+  return why_not_whole(connection, need, allowed, now() + kPatienceOfPlan);
 } catch (const Error&) {
   return "";
 }
 
-void check_copies(const proto::SavedDomain& saved, const Allowed& allowed) {
+void check_copies(virConnectPtr connection, const proto::SavedDomain& saved,
+                  const Allowed& allowed) {
   const Time deadline = now() + kPatience;
   for (const std::string& need : saved.copies()) {
-    const std::string reason = why_not_whole(need, {allowed.begin(), allowed.end()}, deadline);
+    const std::string reason =
+        why_not_whole(connection, need, {allowed.begin(), allowed.end()}, deadline);
     if (!reason.empty()) throw Error(Error::kNoRoom, "the destination {}", reason);
   }
 }

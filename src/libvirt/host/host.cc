@@ -405,9 +405,10 @@ class Host final : public guest::DomainHost {
 
   void compare_copies(const std::string& uuid, const proto::SavedDomain& saved) {
     if (saved.copies().empty()) return;
-    connection_.call(
-        "comparing its next boot's images", "disks of " + uuid,
-        [=, allowed = allowed_for(saved, uuid)](virConnectPtr) { check_copies(saved, allowed); });
+    connection_.call("comparing its next boot's images", "disks of " + uuid,
+                     [=, allowed = allowed_for(saved, uuid)](virConnectPtr to) {
+                       check_copies(to, saved, allowed);
+                     });
   }
 
   // libvirt takes an arriving domain's checkpoints only after the handover, which is too late to

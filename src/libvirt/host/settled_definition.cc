@@ -12,6 +12,7 @@
 #include "libvirt/inventory/checkpoints.h"
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
+#include "libvirt/inventory/kept_copies.h"
 #include "libvirt/migration/autostart.h"
 #include "libvirt/storage/kept_state.h"
 
@@ -70,6 +71,13 @@ void Settling::keep_as_it_is(const DomainHandle& own) const {
 }
 
 void Settling::change_own(const DomainHandle& own) const {
+  if (const Path memory = managed_save_of(own); std::filesystem::exists(memory)) {
+    throw Error(Error::kConflict,
+                "its managed save on {1} may be older than its disks, and would then corrupt them. "
+                "Move {2} away, and run `gangway vm settle {0} --on {1}`. Put it back only if the "
+                "guest has not run since that save",
+                guest, host, memory.string());
+  }
   const pugi::xml_document xml =
       parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
   name_disks(xml.first_child());

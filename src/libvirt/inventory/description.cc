@@ -5,7 +5,6 @@
 #include "base/units.h"
 #include "libvirt/checks/named_disks.h"
 #include "libvirt/storage/belongings.h"
-#include "libvirt/storage/servers.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -31,22 +30,29 @@ constexpr char kNovaProject[] =
     "metadata/*[contains(namespace-uri(), 'openstack.org/xmlns/libvirt/nova')]/"
     "*[local-name()='owner']/*[local-name()='project']/@uuid";
 
-constexpr Sign kObstacles[] = {
+// These have the guest's data, so they bind its next boot to its host too.
+constexpr Sign kDataOnHost[] = {
     {"devices/hostdev", "a device of its host is passed through to it"},
-    {"devices/interface[@type='hostdev' or @type='vdpa' or actual/@type='hostdev']",
-     "a network device of its host is passed through to it"},
     {"devices/disk[@type='nvme']", "an NVMe device of its host is passed through to it"},
     {"devices/tpm/backend[@type='passthrough']", "its host's TPM is passed through to it"},
+    {"devices/filesystem | devices/disk[@type='dir']",
+     "a directory of its host is passed through to it"},
+    {"devices/memory[starts-with(@model, 'nvdimm') or @model='virtio-pmem' or @model='sgx-epc']",
+     "a part of its memory is a device of its host"},
+    {"os[nvram]/loader[@type='pflash'][@readonly='no']",
+     "it writes to both its loader and its nvram; make the loader read-only"},
+};
+
+constexpr Sign kObstacles[] = {
+    {"devices/interface[@type='hostdev' or @type='vdpa' or actual/@type='hostdev']",
+     "a network device of its host is passed through to it"},
     {"devices/input[@type='passthrough' or @type='evdev']",
      "an input device of its host is passed through to it"},
     {"devices/disk[shareable][not(readonly)][not(@type='network')]"
      "/driver[@cache='writeback' or @cache='writethrough' or @cache='unsafe']",
      "a shareable disk uses its host's cache, which domains on other hosts do not see; give it "
      "cache='none'"},
-    {"devices/filesystem", "a directory of its host is passed through to it"},
     {"devices/shmem", "it shares memory with other processes"},
-    {"devices/memory[starts-with(@model, 'nvdimm') or @model='virtio-pmem' or @model='sgx-epc']",
-     "a part of its memory is a device of its host"},
     {"launchSecurity", "its memory is encrypted"},
     {"self::*[cpu/feature[@name='invtsc'][@policy='require' or @policy='force']]"
      "[not(clock/timer[@name='tsc'][@frequency])]",
@@ -61,12 +67,6 @@ std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
     if (domain.select_node(sign.path)) return sign.meaning;
   }
   return "";
-}
-
-bool has_disk_of_own_server(pugi::xml_node domain) {
-  const auto is_own = [](const pugi::xpath_node& of) { return is_served_by_own_host(of.node()); };
-  return domain.select_node("devices/disk[@type='vhostuser' or @type='vhostvdpa']") ||
-         std::ranges::any_of(domain.select_nodes("devices/disk//source"), is_own);
 }
 
 // A domain whose labels make no sense shares pages with nobody, and is not moved.
@@ -87,6 +87,8 @@ void read_labels(pugi::xml_node labels, const std::string& project,
 
 }  // namespace
 
+std::string why_data_stays(pugi::xml_node domain) { return first_sign(domain, kDataOnHost); }
+
 proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::GuestDefinition definition;
   // It is always in KiB, and libvirt rounds it up only as the domain starts.
@@ -97,11 +99,8 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::LibvirtDomain& libvirt = *definition.mutable_libvirt();
   libvirt.set_uuid(domain.child_value("uuid"));
   libvirt.set_name(domain.child_value("name"));
-  libvirt.set_obstacle(first_sign(domain, kObstacles));
-  if (has_disk_of_own_server(domain)) {
-    libvirt.set_obstacle(
-        "a disk of it is served by its own host, and another host's server may have other data");
-  }
+  libvirt.set_obstacle(why_data_stays(domain));
+  if (libvirt.obstacle().empty()) libvirt.set_obstacle(first_sign(domain, kObstacles));
   for (const auto& disk : domain.select_nodes(kWrittenDisks))
     libvirt.add_written_disks(disk.node().child("target").attribute("dev").value());
   libvirt.set_has_own_state(!state_files_of(domain).empty());

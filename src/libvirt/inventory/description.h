@@ -8,6 +8,8 @@ namespace gangway::libvirt {
 
 // All that the XML of an active domain says of it as a guest, but for its name and its needs.
 proto::GuestDefinition read_definition(pugi::xml_node domain);
+// Those of its obstacles that also count in the XML of a next boot. Empty if there is none.
+std::string why_data_stays(pugi::xml_node domain);
 
 // Gangway's element, as virDomainSetMetadata() takes it, with these labels changed.
 std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels);

@@ -25,7 +25,7 @@ constexpr char kDisplaced[] = ".displaced";               // a note with the pat
 
 // The image stays in libvirt's directory, which may be a file system of its own.
 Path set_managed_save_aside(const DomainHandle& domain) {
-  const Path image = Path(kManagedSaves) / fmt::format("{}.save", virDomainGetName(domain.get()));
+  const Path image = managed_save_of(domain);
   const Path kept = fmt::format("{}.kept-{:x}", image.string(), stamp_of_file(image));
   if (!fs::exists(kept)) fs::create_hard_link(image, kept);
   sync_directory(kManagedSaves);
@@ -114,6 +114,10 @@ void define_displaced(virConnectPtr connection, const std::string& uuid, const P
 }
 
 }  // namespace
+
+Path managed_save_of(const DomainHandle& domain) {
+  return Path(kManagedSaves) / fmt::format("{}.save", virDomainGetName(domain.get()));
+}
 
 std::string keep_copy(const DomainHandle& domain) {
   return and_managed_save(keep_definition(domain), domain);

@@ -3,9 +3,12 @@
 // are for the work of a Connection's call.
 #pragma once
 
+#include "base/file.h"
 #include "libvirt/connection/connection.h"
 
 namespace gangway::libvirt {
+
+Path managed_save_of(const DomainHandle& domain);  // there may be no such file
 
 // Copies the definition with its checkpoints, its snapshots and its TPM's state, and sets its
 // managed save aside. Returns where they are.

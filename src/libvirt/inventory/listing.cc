@@ -12,6 +12,7 @@
 #include "libvirt/inventory/definitions.h"
 #include "libvirt/inventory/description.h"
 #include "libvirt/storage/open_disks.h"
+#include "libvirt/storage/servers.h"
 #include "libvirt/storage/variables_file.h"
 
 namespace gangway::libvirt {
@@ -35,7 +36,7 @@ void add_needs(virConnectPtr connection, const Versions& xml, bool is_defined,
   if (domain.obstacle().empty()) domain.set_obstacle(next_boot.obstacle());
   // A running domain is described for each list, so its copies are read only when it leaves.
   std::set<std::string> needs = domain.is_shut_off() ? next_boot.read_copies() : host.of(xml.live);
-  needs.insert(next_boot.same_files().begin(), next_boot.same_files().end());
+  needs.insert(next_boot.needs().begin(), next_boot.needs().end());
   if (!domain.is_shut_off() &&
       xml.live.select_node("memoryBacking/hugepages|memoryBacking/source[@type='file']|devices/"
                            "memory/source/pagesize")) {
@@ -134,6 +135,11 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const auto add_obstacle = [&](const std::string& reason) {
     if (described.obstacle().empty()) described.set_obstacle(reason);
   };
+  add_obstacle(why_server_stays(live.first_child()));
+  for (const auto why_it_stays : {why_data_stays, why_server_stays}) {
+    if (const std::string reason = why_it_stays(next.first_child()); !reason.empty())
+      add_obstacle("at its next boot, " + reason);
+  }
   if (found.saved.autostart_once()) described.add_needs("autostart --once");
   const uint64_t next_bytes = read_definition(next.first_child()).memory_bytes();
   if ((found.saved.autostart() || found.saved.autostart_once()) &&

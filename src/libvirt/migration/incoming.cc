@@ -215,8 +215,7 @@ void Incoming::load_device_state(std::string_view state) {
   std::string stream = memory_->whole_stream(parsed);
   const SmallBlocks sent =
       StreamFilter::small_blocks_in(stream, memory_->large_blocks().pages() * kPageSize);
-  if (const auto flash = sent.find(variables::kRamBlock); flash != sent.end())
-    variables::receive_if_lacking(notes_, offer_, flash->second);
+  variables::receive_if_lacking(notes_, offer_, sent);
   const std::string blank_tpm = tpm_.empty() ? "" : version_of_tpm(tpm_);
   try {
     job->load(std::move(stream), *qemu_);

@@ -16,6 +16,7 @@
 #include "libvirt/qemu/channels.h"
 #include "libvirt/qemu/display.h"
 #include "libvirt/storage/owners.h"
+#include "libvirt/storage/servers.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::libvirt {
@@ -32,6 +33,12 @@ constexpr Duration kDisksAnswerWithin = 2s;  // or an abort leaves the job until
 void check_no_obstacle(const std::string& name) {
   const auto live = read_definition(read_status(name).first_child().child("domain")).libvirt();
   if (!live.obstacle().empty()) throw Error(Error::kConflict, "{}", live.obstacle());
+}
+
+// Likewise. It looks names up, so no job may wait for it. A later change alters the offered XML.
+void check_servers(const std::string& xml) {
+  if (const std::string why = why_server_stays(parse_xml(xml).child("domain")); !why.empty())
+    throw Error(Error::kConflict, "{}", why);
 }
 
 bool answer_soon(const StalledDisks& disks) {
@@ -83,6 +90,7 @@ std::string Outgoing::begin() {
   offered_devices_ = records_->devices();
   with_annex_.fill_annex(records_->read_small_blocks());
   check_no_obstacle(name_);
+  check_servers(xml);
   replace_unsynced_file(notes_ / kHasBegun, "");
   // QEMU skips the unplugged part of such memory.
   if (absl::StrContains(xml, "<memory model='virtio-mem'")) starts_late_ = true;

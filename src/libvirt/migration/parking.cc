@@ -1,5 +1,7 @@
 #include "libvirt/migration/parking.h"
 
+#include <spdlog/spdlog.h>
+
 #include "libvirt/qemu/monitor.h"
 
 namespace gangway::libvirt {
@@ -45,12 +47,25 @@ void Parking::unpark() {
   read_what_is_written();
   if (const uint64_t written = filter_.counts().sections;
       written > read_before + kSectionsThatFit) {
-    while (filter_.counts().sections < written + 2) read();
+    while (filter_.stage() == StreamFilter::Stage::kRunning &&
+           filter_.counts().sections < written + 2)
+      read();
   }
-  set("max-bandwidth", kAmpleRate);
+  // `virsh migrate-setspeed` may have lifted the limit already. QEMU can then stop the guest at any
+  // moment, and answers only once its stream has been read.
+  if (filter_.stage() != StreamFilter::Stage::kRunning) return;
+  lifting_ = std::async(std::launch::async, [this] {
+    try {
+      set("max-bandwidth", kAmpleRate);
+    } catch (const Error& error) {
+      spdlog::warn("{}", error.what());
+      socket_.shut_down();
+    }
+  });
 }
 
 bool Parking::may_be_idling() const {
+  if (lifting_.valid() && lifting_.wait_for(0s) != std::future_status::ready) return true;
   return filter_.counts().pages == pages_when_parked_ && now() < idles_until_;
 }
 

@@ -8,6 +8,8 @@
 // Error. libvirt restores QEMU's parameters at the end of the job.
 #pragma once
 
+#include <future>
+
 #include "libvirt/migration/phases.h"
 #include "libvirt/qemu/stream.h"
 #include "libvirt/qemu/stream_socket.h"
@@ -38,6 +40,7 @@ class Parking {
   const bool waits_for_our_stop_;
   std::optional<uint64_t> pages_when_parked_;
   Time idles_until_{};
+  std::future<void> lifting_;  // the last, since its destructor waits
 };
 
 }  // namespace gangway::libvirt

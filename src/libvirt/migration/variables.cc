@@ -73,9 +73,13 @@ void receive(const Path& directory, std::string_view content) {
 }
 
 void receive_if_lacking(const Path& directory, const proto::DomainOffer& offer,
-                        std::string_view flash) {
-  if (!fs::exists(directory / kPath) || !has_raw_variables(parse_xml(offer.xml()).child("domain")))
-    return;
+                        const SmallBlocks& sent) {
+  if (!fs::exists(directory / kPath)) return;
+  const pugi::xml_document xml = parse_xml(offer.xml());
+  const pugi::xml_node domain = xml.child("domain");
+  const auto block = sent.find(has_writable_loader(domain) ? "system.flash0" : "system.flash1");
+  if (block == sent.end() || !has_raw_variables(domain)) return;
+  const std::string_view flash = block->second;
   const Path path = read_file(directory / kPath);
   if (offer.variables().bytes() == 0 && !is_on_local_storage(path)) return;
   if (read_guarded(path, kMaxBytes) != flash) receive(directory, flash);

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "libvirt/checks/access.h"
+#include "libvirt/qemu/stream.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::libvirt::variables {
@@ -25,11 +26,9 @@ void install(const Path& directory);
 proto::VariablesFile copy_of(std::string_view xml);
 bool write_copy(const Path& directory, const proto::VariablesFile& copy);
 
-// What the guest has in its flash is in this RAM block. The call follows write_copy(), and does
-// receive() unless a raw file has that content already. It leaves a file alone that both hosts
-// share.
-inline constexpr char kRamBlock[] = "system.flash1";
+// One of these RAM blocks is the guest's flash. The call follows write_copy(), and does receive()
+// unless a raw file has that content already. It leaves a file alone that both hosts share.
 void receive_if_lacking(const Path& directory, const proto::DomainOffer& offer,
-                        std::string_view flash);
+                        const SmallBlocks& sent);
 
 }  // namespace gangway::libvirt::variables

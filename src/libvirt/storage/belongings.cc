@@ -4,6 +4,7 @@
 #include <set>
 
 #include "libvirt/connection/status.h"
+#include "libvirt/storage/identity.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/qcow2.h"
 #include "libvirt/storage/tpm.h"
@@ -11,6 +12,11 @@
 
 namespace gangway::libvirt {
 namespace {
+
+std::string volume_of(pugi::xml_node layer) {
+  const pugi::xml_node source = layer.child("source");
+  return source.attribute("volume") ? name_of_volume(source) : "";
+}
 
 // Where the XML names a backing file, libvirt heeds that and not the header.
 void add_layers(virConnectPtr connection, pugi::xml_node disk, std::vector<Belonging>& all) {
@@ -23,13 +29,22 @@ void add_layers(virConnectPtr connection, pugi::xml_node disk, std::vector<Belon
     }
     kind = Belonging::kBase;
   };
-  for (pugi::xml_node layer = disk; layer.child("source"); layer = layer.child("backingStore")) {
+  for (pugi::xml_node layer = disk; layer.child("source");
+       layer = layer.child("backingStore"), kind = Belonging::kBase) {
     const Path image = path_of_layer(connection, layer);
-    const bool is_qcow2 =
-        image.is_absolute() && layer.select_node("(driver|format)[@type='qcow2']");
+    if (!image.is_absolute()) continue;
+    const std::string format =
+        layer.select_node("(driver|format)/@type").attribute().as_string("raw");
+    const bool is_qcow2 = format == "qcow2";
+    if (!is_qcow2 && format != "raw")
+      throw Error(Error::kInvalid, "a disk has the format {}", format);
+    const size_t first = all.size();
     const bool follows_header = is_qcow2 && !layer.child("backingStore");
     for (const Path& each : follows_header ? chain_of(image) : std::vector{image})
       add(each, is_qcow2);
+    all[first].volume = volume_of(layer);
+    // A copy in another directory may lead to other files than these, so it counts as written.
+    if (!all[first].volume.empty() && all.size() > first + 1) all[first].kind = Belonging::kDisk;
   }
 }
 
@@ -54,15 +69,27 @@ std::vector<Belonging> belongings_of(virConnectPtr connection, pugi::xml_node do
     if (state.kind != Belonging::kTpm || !has_state_of_other_version(domain, running))
       std::erase(all, state);
   }
-  std::set<Path> open;
-  for (const pugi::xml_node disk : running.child("devices").children("disk"))
-    open.insert(path_of_layer(connection, disk));
+  std::set<std::pair<Path, std::string>> open;
+  for (const pugi::xml_node disk : running.child("devices").children("disk")) {
+    if (const Path path = path_of_layer(connection, disk); !path.empty())
+      open.emplace(path, volume_of(disk));
+  }
   for (const pugi::xml_node disk : domain.child("devices").children("disk")) {
-    if (!open.contains(path_of_layer(connection, disk))) add_layers(connection, disk, all);
+    if (!open.contains({path_of_layer(connection, disk), volume_of(disk)}))
+      add_layers(connection, disk, all);
   }
   for (const pugi::xpath_node& file : domain.select_nodes("os/kernel|os/initrd|os/shim|os/dtb"))
     all.push_back({Belonging::kKernel, file.node().child_value()});
   return all;
+}
+
+Path file_named(virConnectPtr connection, const std::string& name) try {
+  if (name.starts_with('/')) return name;
+  pugi::xml_document document;
+  const Path path = path_of_volume(connection, add_volume_source(document, name));
+  return path.is_absolute() ? path : Path();
+} catch (const Error&) {
+  return {};
 }
 
 pugi::xml_document versions_of(const DomainHandle& domain) {

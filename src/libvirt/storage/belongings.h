@@ -23,6 +23,7 @@ struct Belonging {
   Kind kind;
   Path path;                 // there may be no such file yet
   bool is_optional = false;  // libvirt starts the domain without it
+  std::string volume{};      // POOL/VOLUME, if each host finds it by that and not by its path
   bool operator==(const Belonging&) const = default;
 };
 
@@ -32,9 +33,12 @@ std::vector<Belonging> state_files_of(pugi::xml_node domain);
 std::string_view name_of_state(const Belonging& state);  // for a message
 
 // All of them, but for the state and the disks that `running` has too. It blocks, and is for the
-// work of a Connection's call.
+// work of a Connection's call. Throws Error::kInvalid for an image whose header it cannot follow.
 std::vector<Belonging> belongings_of(virConnectPtr connection, pugi::xml_node domain,
                                      pugi::xml_node running = {});
+
+// `name` is a path or POOL/VOLUME. Empty if that is no file of this host.
+Path file_named(virConnectPtr connection, const std::string& name);
 
 // A <domain> for each XML that a domain of this host has. It waits for no job.
 pugi::xml_document versions_of(const DomainHandle& domain);

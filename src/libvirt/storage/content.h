@@ -14,5 +14,6 @@ std::string digest_of_content(const File& file);  // blocks, and throws the syst
 // background, and the caller should ask again. Empty if the last reading has failed; another is
 // begun only after a while. A move never relies on these digests.
 std::optional<std::string> poll_digest(const Path& path);
+int percent_read(const Path& path);  // by that reading; 0 if none is under way
 
 }  // namespace gangway::libvirt

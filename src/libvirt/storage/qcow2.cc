@@ -69,6 +69,23 @@ std::vector<Path> chain_of(const Path& image) {
   return chain;
 }
 
+bool has_other_header(const Path& image) {
+  constexpr std::pair<size_t, std::string_view> kMagics[] = {{0, "QED"},
+                                                             {0, "KDMV"},
+                                                             {0, "COWD"},
+                                                             {0, "# Disk DescriptorFile"},
+                                                             {0, "vhdxfile"},
+                                                             {0, "conectix"},
+                                                             {0, "LUKS\xba\xbe"},
+                                                             {0, "WithoutFreeSpace"},
+                                                             {0, "WithouFreSpacExt"},
+                                                             {64, "\x7f\x10\xda\xbe"}};
+  const std::string header = read_start(image);
+  return std::ranges::any_of(kMagics, [&](const auto& magic) {
+    return std::string_view(header).substr(magic.first).starts_with(magic.second);
+  });
+}
+
 // QEMU would open the file that such a header names.
 void check_names_no_file(std::string_view content) {
   constexpr size_t kBackingFileAt = 8, kFeaturesEnd = 80;

@@ -16,6 +16,8 @@ struct Qcow2Header {
 std::optional<Qcow2Header> read_qcow2_header(const Path& image);
 std::optional<Qcow2Header> header_of(const Path& file);  // the same, but it throws nothing
 std::vector<Path> chain_of(const Path& image);           // it, and then its backing files
+// Whether it begins as an image in another of QEMU's formats does. It blocks and throws likewise.
+bool has_other_header(const Path& image);
 
 // For an image of firmware variables from another host. Throws Error::kCorrupt.
 void check_names_no_file(std::string_view content);

@@ -84,4 +84,12 @@ bool is_served_by_own_host(pugi::xml_node source) {
   return source.child("host") && std::all_of(hosts.begin(), hosts.end(), is_own);
 }
 
+std::string why_server_stays(pugi::xml_node domain) {
+  const auto is_own = [](const pugi::xpath_node& of) { return is_served_by_own_host(of.node()); };
+  if (!domain.select_node("devices/disk[@type='vhostuser' or @type='vhostvdpa']") &&
+      std::ranges::none_of(domain.select_nodes("devices/disk//source | os/nvram/source"), is_own))
+    return "";
+  return "a disk of it is served by its own host, and another host's server may have other data";
+}
+
 }  // namespace gangway::libvirt

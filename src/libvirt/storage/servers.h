@@ -17,5 +17,7 @@ ServerMarks marks_of_ceph_config(std::string_view text);
 
 // Whether that <source> of a disk or a pool has a <host>, and each of them is this host.
 bool is_served_by_own_host(pugi::xml_node source);
+// The obstacle of a <domain> that has such a disk, or empty.
+std::string why_server_stays(pugi::xml_node domain);
 
 }  // namespace gangway::libvirt

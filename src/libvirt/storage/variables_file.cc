@@ -4,7 +4,13 @@
 
 namespace gangway::libvirt {
 
+bool has_writable_loader(pugi::xml_node domain) {
+  return !!domain.select_node(
+      "os[not(nvram)]/loader[@type='pflash'][not(@readonly='yes')][starts-with(., '/')]");
+}
+
 Path variables_file_of(pugi::xml_node domain) {
+  if (has_writable_loader(domain)) return pugi::xpath_query("os/loader").evaluate_string(domain);
   const pugi::xml_node nvram = domain.child("os").child("nvram");
   const pugi::xml_attribute file = nvram.child("source").attribute("file");
   Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
@@ -24,7 +30,8 @@ std::array<Path, 2> usual_variables_of(pugi::xml_node domain) {
 }
 
 bool has_raw_variables(pugi::xml_node domain) {
-  return !domain.select_node("os/nvram[@format!='raw']");
+  return !domain.select_node(has_writable_loader(domain) ? "os/loader[@format!='raw']"
+                                                         : "os/nvram[@format!='raw']");
 }
 
 std::string why_variables_stay(pugi::xml_node domain) {

@@ -27,8 +27,10 @@ OPTIONS = "-o", "key-secret=key,iter-time=10"
 
 
 def disk(path, more=""):
+    """Without an engine, libvirt 11.3 opens the target of a copy as a plain file."""
     return f"""<disk type='file'><driver name='qemu' type='raw'/><source file='{path}'>
-        <encryption format='luks'><secret type='passphrase' uuid='{SECRET}'/></encryption>
+        <encryption format='luks' engine='qemu'>
+        <secret type='passphrase' uuid='{SECRET}'/></encryption>
         </source>{more}</disk>"""
 
 

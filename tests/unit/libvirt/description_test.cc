@@ -91,19 +91,6 @@ TEST(Description, NamesADiskWhoseWritesAnotherHostWouldMiss) {
   EXPECT_EQ(obstacle("none", "<shareable/>"), "");
 }
 
-TEST(Description, NamesADiskThatItsOwnHostServes) {
-  const auto obstacle = [](const std::string& disk) {
-    return read("<devices>" + disk + "</devices>").libvirt().obstacle();
-  };
-  const auto served_by = [&](const std::string& host) {
-    return obstacle("<disk type='network'><source><host name='" + host + "'/></source></disk>");
-  };
-  for (const char* host : {"localhost", "127.0.1.1", "::1"})
-    EXPECT_THAT(served_by(host), HasSubstr("its own host"));
-  EXPECT_THAT(obstacle("<disk type='vhostuser'/>"), HasSubstr("its own host"));
-  EXPECT_EQ(served_by("storage.example"), "");
-}
-
 TEST(Description, SavedXmlIsCheckedWhenItIsUnpacked) {
   const std::string xml(5000, 'x');
   proto::SavedDomain saved;

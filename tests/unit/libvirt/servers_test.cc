@@ -30,6 +30,20 @@ TEST(Servers, AreTheOwnHostOnlyIfAllAre) {
   EXPECT_FALSE(is_own(""));
 }
 
+TEST(Servers, OnItsOwnHostKeepADomainThere) {
+  const auto obstacle = [](const std::string& disk) {
+    return why_server_stays(
+        parse_xml("<domain><devices>" + disk + "</devices></domain>").first_child());
+  };
+  const auto served_by = [&](const std::string& host) {
+    return obstacle("<disk type='network'><source><host name='" + host + "'/></source></disk>");
+  };
+  for (const char* host : {"localhost", "127.0.1.1", "::1"})
+    EXPECT_THAT(served_by(host), testing::HasSubstr("its own host"));
+  EXPECT_THAT(obstacle("<disk type='vhostuser'/>"), testing::HasSubstr("its own host"));
+  EXPECT_EQ(served_by("203.0.113.1"), "");
+}
+
 TEST(Servers, OfAnotherClusterAreRefused) {
   const Scratch scratch;
   const Path file = scratch / "ceph.conf";

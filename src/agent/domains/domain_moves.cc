@@ -84,6 +84,7 @@ Task<std::string> DomainMoves::fence_source(const proto::MoveOrder& order, const
   file.set_drain(order.gang());
   file.set_boot_id(self_.boot_id);
   file.mutable_saved()->set_autostart(saved.autostart());
+  file.mutable_saved()->set_autostart_once(saved.autostart_once());
   file.set_stamp(stamp.definition);
   if (const auto error = co_await try_await(fence(file))) {
     if (error->kind() == Error::kUnknown) throw Error(*error);

@@ -76,6 +76,10 @@ Task<> Settler::gather_facts() {
   facts_.autostart = state.is_autostart_parked ? Autostart::kParked
                      : state.autostart         ? Autostart::kOn
                                                : Autostart::kOff;
+  // libvirt has used that up on a start which the hook refused.
+  if (facts_.autostart == Autostart::kOff && facts_.is_source && facts_.has_rebooted &&
+      file_.saved().autostart_once())
+    facts_.autostart = Autostart::kOn;
   facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
   facts_.awaits_keeper = record_->awaits_keeper();
   // After a return or an award, it has been decided which definition counts.

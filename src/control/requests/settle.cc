@@ -67,10 +67,12 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
 struct Settlement {
   bool holds_only_copy() const;
   bool has_latest_definition() const;
+  bool may_have_run_it_last(const UnsettledMove& move) const;
   void check_former_keepers() const;
   void check_no_rival() const;
   Task<> check_storage();
   Task<> check_state();
+  Task<> check_definition_lasts();
   Task<> check_keeper();
   Task<> write(std::string actor);
 
@@ -90,6 +92,9 @@ struct Settlement {
 // Whether the keeper is a source that has paused the guest, which has not run anywhere since.
 bool Settlement::holds_only_copy() const {
   const auto has_not_arrived = [&](const UnsettledMove& move) {
+    const proto::Verdict& verdict = move.record.domain();
+    // An earlier request has found that, and the keeper has yet to resume the guest.
+    if (verdict.has_award() && verdict.keeper() == keeper && !verdict.is_shut_off()) return true;
     const std::optional<Listing>& there = survey.of(move.record.destination()).listing;
     const auto *own = fence_of(listing, uuid), *other = there ? fence_of(*there, uuid) : nullptr;
     return move.kind == kUnknown && move.record.source() == keeper && own != nullptr &&
@@ -179,17 +184,37 @@ Task<> Settlement::check_storage() {
   }
 }
 
+bool Settlement::may_have_run_it_last(const UnsettledMove& move) const {
+  const proto::MoveRecord& record = move.record;
+  if (keeper == record.source() || keeper == record.domain().keeper()) return true;
+  if (keeper == record.destination())
+    return move.kind == kUnknown || record.handed_over_unix_ms() != 0;
+  // An older store does not know of the move that has taken it on from there.
+  return move.kind == kUnknown && survey.of(record.source()).listing &&
+         survey.of(record.destination()).listing;
+}
+
+// An end of the move is about to undefine the domain, which may run without a definition.
+Task<> Settlement::check_definition_lasts() {
+  const auto loses_one = [&](const std::string& end) {
+    const std::optional<Listing>& there = survey.of(end).listing;
+    return end != keeper && there && fence_of(*there, uuid) != nullptr &&
+           there->domains.contains(uuid) && !there->has_process_of(uuid);
+  };
+  for (const UnsettledMove& move : moves) {
+    if (!loses_one(move.record.source()) && !loses_one(move.record.destination())) continue;
+    proto::DefineDomain question;
+    *question.mutable_definition() = move.record.domain().definition();
+    question.mutable_saved()->set_persistent(true);
+    question.mutable_award()->set_as_it_is(true);
+    question.set_only_check(true);
+    co_return co_await call_host(cluster, keeper, question);
+  }
+}
+
 // `virsh migrate` leaves a TPM's state and firmware variables behind with the definition.
 Task<> Settlement::check_state() {
-  const auto may_be_latest = [&](const UnsettledMove& move) {
-    const proto::MoveRecord& record = move.record;
-    if (keeper == record.source() || keeper == record.domain().keeper()) return true;
-    if (keeper == record.destination())
-      return move.kind == kUnknown || record.handed_over_unix_ms() != 0;
-    // An older store does not know of the move that has taken it on from there.
-    return move.kind == kUnknown && survey.of(record.source()).listing &&
-           survey.of(record.destination()).listing;
-  };
+  const auto may_be_latest = std::bind_front(&Settlement::may_have_run_it_last, this);
   if (!listing.domains.contains(uuid) || has_latest_definition() ||
       std::ranges::any_of(moves, may_be_latest))
     co_return;
@@ -213,6 +238,7 @@ Task<> Settlement::check_keeper() {
     throw Error(Error::kInvalid, "{} has the latest definition of {}; leave out --disk", keeper,
                 name);
   }
+  if (award.as_it_is()) co_await check_definition_lasts();
   *award.mutable_disks() = request.disks();
   proto::SavedDomain saved;
   const auto error = co_await try_await(saved_definition_of(cluster.ledger, domain), saved);
@@ -222,8 +248,13 @@ Task<> Settlement::check_keeper() {
   };
   // The paused copy of a transient domain leaves no definition when it is ended.
   const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid);
-  // XML that was defined by hand lacks the autostart and the checkpoints.
-  const bool is_by_hand = !error && holders.startable.contains(keeper);
+  // XML that was defined by hand lacks the autostart and the checkpoints. But a move that the store
+  // has forgotten may have ended there long ago, and its owner may have removed them since.
+  const auto may_have_ended_there = [&](const UnsettledMove& move) {
+    return move.kind == kUnknown && may_have_run_it_last(move);
+  };
+  const bool is_by_hand = !error && holders.startable.contains(keeper) &&
+                          std::ranges::none_of(moves, may_have_ended_there);
   award.set_defines(!award.as_it_is() &&
                     (is_by_hand || !listing.domains.contains(uuid) || is_transient ||
                      std::ranges::any_of(moves, is_half_defined)));
@@ -406,6 +437,7 @@ Task<api::SettledVms> settle_unknown_moves(ClusterView& cluster, api::SettleAllV
       Settlement settlement{cluster, request, survey, boots, uuid, moves};
       settlement.check_former_keepers();
       settlement.check_no_rival();
+      co_await settlement.check_definition_lasts();
       settlement.order.mutable_award()->set_as_it_is(true);
       co_await settlement.write(actor);
       (*reply.mutable_hosts())[request.name()] = request.host();

@@ -95,8 +95,16 @@ pugi::xml_node layer_below(pugi::xml_node layer, const Path& file) {
 void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& allowed) {
   for (; format_in(layer) == "qcow2" && layer.child("backingStore");
        layer = layer.child("backingStore")) {
-    const Path next = header_of(path_in(layer)).value_or(Qcow2Header()).backing_file;
+    const std::optional<Qcow2Header> header = header_of(path_in(layer));
+    const Path next = header.value_or(Qcow2Header()).backing_file;
     const pugi::xml_node stated = layer.child("backingStore"), known = layer_below(layer, next);
+    // It has been flattened. A base that still exists stays, since only the XML may ever have named
+    // it.
+    if (const Path base = path_in(stated);
+        header && next.empty() && !file_id(base) && file_id(base.parent_path())) {
+      layer.remove_child(stated);
+      return;
+    }
     if (!file_id(next) || known == stated) continue;
     if (!known) check_may_use(chain_of(next), /*writes_first=*/false, neighbours, allowed);
     layer.append_copy(known);

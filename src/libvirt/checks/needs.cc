@@ -93,7 +93,7 @@ std::string why_no_storage(const std::string& identity, const Path& path) {
 
 }  // namespace
 
-Set Needs::of(pugi::xml_node domain) {
+Set Needs::named_in(pugi::xml_node domain) {
   const std::string type = domain.attribute("type").value();
   const pugi::xml_node machine = domain.child("os").child("type");
   const std::string arch = machine.attribute("arch").value();
@@ -104,6 +104,11 @@ Set Needs::of(pugi::xml_node domain) {
       needs.insert(fmt::format("{} {}", kind, name));
     }
   }
+  return needs;
+}
+
+Set Needs::of(pugi::xml_node domain) {
+  Set needs = named_in(domain);
   for (const pugi::xpath_node& found : domain.select_nodes("devices/disk//source")) {
     const pugi::xml_node source = found.node();
     const pugi::xml_node disk = source.parent();
@@ -128,7 +133,8 @@ Set Needs::of(pugi::xml_node domain) {
   if (const Path path = variables_file_of(domain); !path.empty() && domain.attribute("id"))
     needs.insert("variables " + path.string());
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
-  const std::string cpu = cpu_of(domain, type, arch);
+  const std::string cpu = cpu_of(domain, domain.attribute("type").value(),
+                                 domain.child("os").child("type").attribute("arch").value());
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
   return needs;
 }
@@ -193,6 +199,7 @@ std::string Needs::why_unmet(const std::string& need) {
   const std::string kind = word(words);
   if (kind == "boot" || kind == "unopened") return "";
   if (kind == "stateless") return why_not_stateless(connection_, word(words));
+  if (kind == "equipped") return why_not_equipped(connection_, word(words));
   if (kind == "whole") return foresee_whole(connection_, need, allowed_);
   if (kind == "apart") return why_not_apart(connection_, word(words));
   if (std::string print; kind == "key" && words >> print)

@@ -36,6 +36,8 @@ class Needs {
   explicit Needs(virConnectPtr connection, Allowed allowed = {})
       : connection_(connection), allowed_(std::move(allowed)) {}
 
+  static std::set<std::string> named_in(
+      pugi::xml_node domain);                       // those of the next that need no I/O
   std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
   // Adds what its persistent definition needs, as far as this host has that itself.
   void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);

@@ -7,6 +7,7 @@
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/left_state.h"
 #include "libvirt/checks/named_disks.h"
+#include "libvirt/checks/needs.h"
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/inventory/checkpoints.h"
@@ -23,6 +24,7 @@ struct Settling {
   void name_disks(pugi::xml_node domain) const;
   void keep_as_it_is(const DomainHandle& own) const;
   void change_own(const DomainHandle& own) const;
+  void require_named_parts(pugi::xml_node domain) const;
   void define_saved() const;
 
   virConnectPtr connection;
@@ -84,6 +86,15 @@ void Settling::change_own(const DomainHandle& own) const {
   if (!request.only_check()) define(connection, print_xml(xml.first_child()));
 }
 
+// A move compares more, but these needs the XML alone can tell.
+void Settling::require_named_parts(pugi::xml_node domain) const {
+  Needs here(connection, allowed);
+  for (const std::string& need : Needs::named_in(domain)) {
+    if (const std::string why = here.why_unmet(need); !why.empty())
+      throw Error(Error::kConflict, "{} could not start it, since it {}", host, why);
+  }
+}
+
 void Settling::define_saved() const {
   if (!request.has_saved()) {
     throw Error(Error::kConflict,
@@ -107,6 +118,9 @@ void Settling::define_saved() const {
   if (namesake && uuid_of(namesake.get()) != uuid)
     throw Error(Error::kConflict, "{} has another domain of that name; `virsh domrename` that",
                 host);
+  // A manager makes what its domain needs at each start.
+  if (request.only_check() && is_foreign && domain.manager().empty())
+    require_named_parts(xml.child("domain"));
   if (request.only_check()) return;
   remove_placeholder(connection, uuid);
   if (is_foreign) set_left_state_aside(connection, xml.child("domain"), allowed);

@@ -141,7 +141,9 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
       add_obstacle("at its next boot, " + reason);
   }
   if (found.saved.autostart_once()) described.add_needs("autostart --once");
-  const uint64_t next_bytes = read_definition(next.first_child()).memory_bytes();
+  const proto::GuestDefinition next_boot = read_definition(next.first_child());
+  *described.mutable_written_disks() = next_boot.libvirt().written_disks();  // for `vm settle`
+  const uint64_t next_bytes = next_boot.memory_bytes();
   if ((found.saved.autostart() || found.saved.autostart_once()) &&
       next_bytes > found.definition.memory_bytes()) {
     described.add_needs(fmt::format("boot {}", next_bytes));

@@ -3,10 +3,7 @@ daemon returns, its `after_move` is the guest's last hook, and GANGWAY_HOST, "wh
 that it has left. A hook that keeps a route or a record so points it at a host that has been called safe to switch off.
 With `control`, the daemon returns before the second move."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: H7
-
-# Promise:
+# Slow: it takes two drains and a restart
 
 import sys
 

@@ -6,10 +6,6 @@ the domain then boots without its variables. No fault is needed.
 the variables are an <nvram> in the same directory, and the definition stays.
 """
 
-# Open: a moved definition leaves the variables in its writable loader behind
-# Breaks: K1
-# Slow: it takes a lab of its own for one kind of firmware
-
 from pathlib import Path
 
 from field_lab import CONTROL, DESTINATION, SOURCE, add_variable, has_variable, run

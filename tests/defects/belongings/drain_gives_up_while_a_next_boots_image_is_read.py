@@ -7,8 +7,6 @@ after 10 s. None of the reading counts as progress. It shows if a host needs ove
 file. With `control` the medium is small.
 """
 
-# Open: a drain gives up, and blames its hosts, while they read an image of the next boot
-# Breaks: E5
 # Slow: both hosts read 40 GiB of zeros
 
 import os

@@ -5,10 +5,6 @@ host's disk. No fault is needed. A domain that is shut off, or has that disk now
 `read_definition()` looks for obstacles in the live XML alone. With `control` both serve one file.
 """
 
-# Open: a disk of the next boot that its own host serves is left behind
-# Breaks: H5
-# Slow: it takes a lab of its own for one kind of disk
-
 import contextlib
 import subprocess
 

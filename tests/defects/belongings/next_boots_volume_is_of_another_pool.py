@@ -6,10 +6,6 @@ from the wrong disk. No fault is needed. The same domain is refused if it is shu
 into its own pool. With `control` the two volumes are true copies.
 """
 
-# Open: a read-only volume of the next boot is not compared with the one in the destination's pool
-# Breaks: H5
-# Slow: it takes a lab of its own for one kind of disk
-
 from rounds_lab import CONTROL
 
 from next_boot_lab import boot_sector, boots_from_another_disk

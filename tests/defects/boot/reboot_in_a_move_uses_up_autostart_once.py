@@ -4,8 +4,6 @@ At the boot libvirt uses the mark up, and Gangway's hook refuses the start. When
 daemon makes up only for a lasting autostart. The control has that kind.
 """
 
-# Open: a host that reboots in a move makes up for `autostart`, but not for `autostart --once`.
-# Breaks: K1
 # Slow: it needs libvirt 11.3 in build/backports.
 
 import subprocess

@@ -7,9 +7,6 @@ hand, so it keeps that one, and neither it nor `vm list` warns of the state that
 In the control `virsh migrate` has undefined the domain, and `vm settle` refuses.
 """
 
-# Open: `vm settle` takes a definition that was left behind for the administrator's choice.
-# Breaks: K1
-
 import re
 import shutil
 

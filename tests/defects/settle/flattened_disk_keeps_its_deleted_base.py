@@ -5,9 +5,6 @@ is lost before the commit. `vm settle` mends a definition's chain only where a h
 that exists, and not where it names none. So the definition keeps base. The control does not pull.
 """
 
-# Open: `vm settle` keeps a <backingStore> that the image no longer has.
-# Breaks: K3
-
 import subprocess
 
 import libvirt

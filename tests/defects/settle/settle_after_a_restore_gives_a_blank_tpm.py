@@ -5,8 +5,6 @@ says that it never ran there. `vm settle` takes that definition for the administ
 its refusal of a domain with a TPM. In the control the store survives, and `vm settle` refuses.
 """
 
-# Open: `vm settle` asks for a TPM's state only if the host has no definition.
-# Breaks: K1
 # Slow: it restores the store.
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, await_marks_of, run, start_probed

@@ -6,8 +6,6 @@ The store is lost while a move's before_move hook runs. The administrator emptie
 The source then undefines its own. In the control the migration is `--persistent`.
 """
 
-# Open: after a restore, `vm settle` does not check that the keeper has a definition.
-# Breaks: K1
 # Slow: it restores the store.
 
 import libvirt

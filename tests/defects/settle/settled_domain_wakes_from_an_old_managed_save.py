@@ -6,8 +6,7 @@ which is back. `vm settle` changes that host's definition, but leaves its manage
 own XML and which `virsh start` prefers. In the control the domain was stopped without a save.
 """
 
-# Open: `vm settle` does not look for a managed save on the host that it gives the domain to.
-# Breaks: K3
+# Slow: a shorter script has the same refusal
 
 import re
 import subprocess

@@ -5,9 +5,7 @@ QEMU 7.2 is parked by its rate limit, which that command lifts. `Parking::unpark
 for QEMU to stop the guest and begin its save, and calls the monitor while nobody reads the stream.
 With `control` no command is given."""
 
-# Open: `virsh migrate-setspeed` in the last rounds freezes the guest for 20 s
-# Breaks: C3
-# Slow: the guest stands still for 20 s
+# Slow: its command must come after QEMU is parked, which nothing shows
 
 import os
 import time

@@ -1,4 +1,5 @@
 // What the dry run makes of its hosts' answers about copies of a base image.
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "control/reconciler.h"
@@ -15,6 +16,7 @@ class CopyComparisonTest : public CoordinatorTest {
   void start_domain(const std::string& name, uint64_t number) {
     proto::GuestDefinition& domain = racks_->start_domain("r3-h01", name, number, kGuest);
     domain.mutable_libvirt()->add_needs("content local-1/2 /images/base.img");
+    for (const std::string& need : more_needs_) domain.mutable_libvirt()->add_needs(need);
   }
 
   // r3-h01 runs the domain `based`, and r2-h01 could run it.
@@ -49,6 +51,7 @@ class CopyComparisonTest : public CoordinatorTest {
   }
 
   std::map<std::string, std::string> answers_;  // by the kind of need
+  std::vector<std::string> more_needs_;
   bool is_comparing_ = false;
 };
 
@@ -58,6 +61,36 @@ TEST_F(CopyComparisonTest, AHostThatCannotReadItsCopyIsNamed) {
     answers_["duplicate"] = "!";
     answers_["original"] = "=12";
     co_await expect_obstacles(HasSubstr("r2-h01 cannot read /images/base.img"));
+  });
+}
+
+TEST_F(CopyComparisonTest, ADrainWaitsWhileAnImageOfTheNextBootIsRead) {
+  test([&]() -> Task<> {
+    more_needs_ = {"unopened /images/base.img"};
+    answers_["duplicate"] = "?40";
+    answers_["original"] = "=12";
+    co_await prepare();
+    const api::Drain started = co_await start(request("r3-h01", "r2"));
+    co_await eventually([&] {
+      const api::Drain drain = drain_api().report(started.id()).drain();
+      return absl::StrContains(
+          drain.DebugString(),
+          "base.img on r2-h01 is being read, to compare it with its copy (40%)");
+    });
+    EXPECT_TRUE(control_->ledger.moves.all().empty());
+    answers_["duplicate"] = "=12";
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+  });
+}
+
+TEST_F(CopyComparisonTest, ADrainOrdersNoMoveToAHostWithAnotherImageForTheNextBoot) {
+  test([&]() -> Task<> {
+    more_needs_ = {"unopened /images/base.img"};
+    answers_["duplicate"] = "=34";
+    answers_["original"] = "=12";
+    co_await prepare();
+    EXPECT_THAT((co_await drain("r3-h01", "r2")).DebugString(), HasSubstr("with other content"));
+    EXPECT_TRUE(control_->ledger.moves.all().empty());
   });
 }
 

@@ -4,9 +4,6 @@ A second disk is attached without `--config`, and the source loses power in the 
 disks of the running domain, and `vm settle` wants those of its next boot. The control uses `--persistent`.
 """
 
-# Open: the advice lists the live domain's disks, and `vm settle` takes only the definition's.
-# Breaks: K3
-
 import re
 
 import libvirt

@@ -6,8 +6,6 @@ The move is no longer unknown, so the coordinator forgets that this is the only 
 That command ends the guest. In the control the reader ends before the client repeats.
 """
 
-# Open: holds_only_copy() is false once a first `vm settle` has been written.
-# Breaks: B4
 # Slow: it restores the store, and waits 30 s.
 
 import re

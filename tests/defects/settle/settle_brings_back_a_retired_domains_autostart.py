@@ -6,8 +6,6 @@ drops the verdict, and the source returns. `vm settle` takes the destination's d
 made by hand, and adds the autostart and checkpoints of the move. In the control the domain still runs.
 """
 
-# Open: `vm settle` adds a move's autostart and checkpoints to a definition that is later than the move.
-# Breaks: K2
 # Slow: it restores the store.
 
 import subprocess

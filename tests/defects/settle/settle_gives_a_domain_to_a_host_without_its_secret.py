@@ -4,9 +4,6 @@ The domain has a LUKS disk, and its source is lost in the pause. The administrat
 lacks the secret. Of a move's needs, `vm settle` checks only the storage. In the control that host has it.
 """
 
-# Open: on a third host, `vm settle` checks no need but the storage.
-# Breaks: K1
-
 import subprocess
 
 import libvirt

@@ -76,6 +76,10 @@ Task<> Settler::gather_facts() {
   facts_.autostart = state.is_autostart_parked ? Autostart::kParked
                      : state.autostart         ? Autostart::kOn
                                                : Autostart::kOff;
+  // libvirt has used that up on a start which the hook refused.
+  if (facts_.autostart == Autostart::kOff && facts_.is_source && facts_.has_rebooted &&
+      file_.saved().autostart_once())
+    facts_.autostart = Autostart::kOn;
   facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
   facts_.awaits_keeper = record_->awaits_keeper();
   // After a return or an award, it has been decided which definition counts.
@@ -336,7 +340,9 @@ Task<> Settler::release(bool start) {
     }
     if (parts_.nova != nullptr)
       co_await parts_.nova->claims().note_outcome(domain_.uuid(), /*has_moved=*/!has_won);
-    const std::string host = runs ? record_->owner() : "";
+    std::string host = runs ? record_->owner() : "";
+    if (const proto::Verdict& later = record_->verdict(); !has_won && !later.keeper().empty())
+      host = later.is_shut_off() ? "" : later.keeper();
     co_await parts_.hooks.after_move(file_, host);
   }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)

@@ -47,6 +47,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._migrating: set[Claim] = set()  # from their preparation on
         self._spent: list[str] = []  # instances whose claims gangwayd has yet to end
         self._finishing: set[str] = set()
+        self._lost_tasks: dict[str, str] = {}  # by instance: its order may have gone with a restart
 
     def _departures_of(self, uuid: str) -> list[Departure]:
         return [each for each in self._departures if each.claim.instance == uuid]
@@ -78,11 +79,18 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._departures = noted + unprepared
         # The manager would write these migrations off, and might boot a guest that runs elsewhere.
         init_instance = manager._init_instance
-        manager._init_instance = lambda context, instance: (
-            None if self._departures_of(instance.uuid) else init_instance(context, instance)
-        )
+
+        def init_unless_moving(
+            context: contexts.RequestContext, instance: objects.Instance
+        ) -> None:
+            if self._departures_of(instance.uuid):
+                self._lost_tasks[instance.uuid] = instance.task_state
+            else:
+                init_instance(context, instance)
+
+        manager._init_instance = init_unless_moving
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
-        Gate(manager, self._end_moves, self._refuse_to_leave).install()
+        Gate(manager, self._is_moving, self._end_moves, self._refuse_to_leave).install()
         self._admission.guard_arrivals()
         peers.answer_questions(manager)
         for each in self._departures:
@@ -102,12 +110,15 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
         def initialize() -> None:
             instance = history.find_instance(context, uuid)
-            # Any other task has begun since the restart, and is under way.
             if instance and instance.task_state in (None, task_states.DELETING):
                 init(context, instance)
 
         with logging_failure(f"initialize {uuid}"):
             utils.synchronized(uuid)(initialize)()
+            instance, task = history.find_instance(context, uuid), self._lost_tasks.pop(uuid, None)
+            if task not in (None, task_states.MIGRATING, task_states.DELETING):
+                if instance and instance.task_state == task:
+                    peers.repeat_order(self._manager, instance)
 
     # ---- At the source
 
@@ -245,6 +256,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     def _end_moves(self, uuid: str) -> bool:
         """Returns once Nova's records agree with their outcomes, and says whether there were any."""
+        self._lost_tasks.pop(uuid, None)
         was_moving = self._is_moving(uuid)
         while self._is_moving(uuid):
             for departure in self._departures_of(uuid):
@@ -396,7 +408,10 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     def _refuse_to_leave(self, instance: objects.Instance) -> None:
         """A cold migration has chosen its source, and so cannot wait and follow the guest."""
-        if self._is_moving(instance.uuid):
+        latest = history.find_migrations(instance_uuid=instance.uuid)[-1:]
+        if self._is_moving(instance.uuid) or any(
+            Records(self._manager, instance.uuid, each.uuid).has_crossed_a_move() for each in latest
+        ):
             raise exception.ComputeResourcesUnavailable(
                 "A second copy of the instance might run: Gangway's migration of it has not ended"
             )

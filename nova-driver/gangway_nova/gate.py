@@ -10,10 +10,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from nova import context as contexts
-from nova import exception, objects
+from nova import exception, objects, utils
 from nova.compute.manager import ComputeManager
 
 from . import entries, history, peers
+from .agent import persist
+from .records import Records
 
 _log = logging.getLogger(__name__)
 
@@ -32,6 +34,7 @@ class _Order:
 @dataclass(frozen=True)
 class Gate:
     manager: ComputeManager
+    is_moving: Callable[[str], bool]
     end_moves: Callable[[str], bool]  # returns whether the instance had any
     refuse_second_copy: Callable[[objects.Instance], None]
 
@@ -43,6 +46,7 @@ class Gate:
         self._guard("live_migration", self._begin_migration)
         self._guard("pre_live_migration", self._prepare)
         # Driver checks for resize_instance, since Nova rolls that back only from within.
+        self._guard("resize_instance", self._begin_cold_migration)
         self._guard("prep_snapshot_based_resize_at_source", self._leave_cell)
 
     def _guard(self, name: str, guard: Callable[[_Order, objects.Instance], Any]) -> None:
@@ -89,11 +93,30 @@ class Gate:
 
     def _begin_migration(self, order: _Order, instance: objects.Instance) -> None:
         """A host that was off finds its old orders in the queue, and Nova would reopen them."""
-        found = history.find_migrations(uuid=order.arguments["migration"].uuid)
-        if any(each.status not in history.FAILED for each in found):
+        migration = order.arguments["migration"].uuid
+        if all(each.status in history.FAILED for each in history.find_migrations(uuid=migration)):
+            return _log.warning("Ignoring an order to migrate %s, which has ended", instance.uuid)
+        self.end_moves(instance.uuid)
+        if Records(self.manager, instance.uuid, migration).has_crossed_a_move():
+            return self._write_off(instance, migration)
+        order.carry_out()
+
+    def _begin_cold_migration(self, order: _Order, instance: objects.Instance) -> None:
+        migration = order.arguments["migration"].uuid
+        has_crossed = Records(self.manager, instance.uuid, migration).has_crossed_a_move()
+        try:
             order.carry_out()
-        else:
-            _log.warning("Ignoring an order to migrate %s, which has ended", instance.uuid)
+        finally:
+            if has_crossed and not self.is_moving(instance.uuid):  # or else the move's end does it
+                self._write_off(instance, migration)
+
+    def _write_off(self, instance: objects.Instance, migration: str) -> None:
+        _log.warning("Refusing a migration of %s, which has crossed a move", instance.uuid)
+
+        def settle() -> None:
+            Records(self.manager, instance.uuid, migration).settle("error")
+
+        persist(f"write off migration {migration}", utils.synchronized(instance.uuid)(settle))
 
     def _leave_cell(self, order: _Order, instance: objects.Instance) -> Any:
         self.refuse_second_copy(instance)

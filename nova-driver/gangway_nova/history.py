@@ -41,16 +41,20 @@ def later_than(migration: objects.Migration) -> list[objects.Migration]:
     return [each for each in history if each.id > migration.id and each.status not in FAILED]
 
 
+def is_launched_after(instance: objects.Instance, migration: objects.Migration) -> bool:
+    """An unshelving leaves no other trace."""
+    return bool(instance.launched_at and instance.launched_at > migration.created_at)
+
+
 def departures(instance: objects.Instance) -> list[objects.Migration]:
     """The live migrations that have tried to take it from instance.host since it came there."""
     history = find_migrations(instance_uuid=instance.uuid)
     last = max((each.id for each in history if each.status in _ARRIVED), default=0)
-    launch = instance.launched_at  # as by unshelving
     return [
         each
         for each in history
         if each.id >= last and each.is_live_migration and each.source_compute == instance.host
-        if not (launch and launch > each.created_at)
+        if not is_launched_after(instance, each)
     ]
 
 

@@ -8,7 +8,10 @@ from nova import objects
 from nova.compute import power_state
 from nova.compute.manager import ComputeManager
 
+from . import history
+
 _QUESTION = "gangway_runs_guest"
+_REPEAT = "gangway_repeat_order"
 _ANSWER_SECONDS = 30
 
 _log = logging.getLogger(__name__)
@@ -25,6 +28,14 @@ def answer_questions(manager: ComputeManager) -> None:
         return state not in (power_state.NOSTATE, power_state.SHUTDOWN)
 
     setattr(manager, _QUESTION, answer)
+    setattr(manager, _REPEAT, manager._init_instance)
+
+
+def repeat_order(manager: ComputeManager, instance: objects.Instance) -> None:
+    """Has the instance's host treat its task as a nova-compute does that has just started."""
+    if not history.evacuations(instance_uuid=instance.uuid):  # whose order has gone elsewhere
+        context = contexts.get_admin_context()
+        client(manager, context, instance.host).cast(context, _REPEAT, instance=instance)
 
 
 def runs_guest(manager: ComputeManager, host: str, instance: objects.Instance) -> bool | None:

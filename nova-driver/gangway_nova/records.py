@@ -12,7 +12,7 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
-from nova.compute import task_states
+from nova.compute import task_states, vm_states
 from nova.compute.manager import ComputeManager
 from nova.network import neutron
 from nova.scheduler.utils import resources_from_flavor
@@ -24,6 +24,7 @@ from . import history
 
 # These tasks change the same records.
 _RIVAL_TASKS = ("rebuild", "shelving")
+_NOT_BEGUN = ("accepted", "pre-migrating", "migrating")  # its source can still refuse it
 _CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
 
 
@@ -53,11 +54,9 @@ class Records:
             raise exception.MigrationError(reason="Nova's conductor may still bind its ports")
         with contextlib.suppress(_Overtaken):
             self._check_is_latest(instance)
-            later = history.later_than(migration)
-            was_evacuated = any(each.status not in history.EVACUATING for each in later)
-            has_moved = (
-                status == "completed" and instance.host in self._ends() and not was_evacuated
-            )
+            was_evacuated = any(each.status not in history.EVACUATING for each in self._later())
+            has_new_home = was_evacuated or history.is_launched_after(instance, migration)
+            has_moved = status == "completed" and instance.host in self._ends() and not has_new_home
             home = migration.dest_compute if has_moved else instance.host
             node = migration.dest_node if has_moved else instance.node
             self._bind_ports(instance, home)
@@ -74,6 +73,26 @@ class Records:
         # Last, since a rollback may just have given the migration's allocation to the instance.
         self._placement.delete_allocation_for_instance(self._context, self._uuid, force=True)
 
+    def has_crossed_a_move(self) -> bool:
+        """Whether it was ordered while a live migration held the source's share. It must fail."""
+        instance, migration = history.find_instance(self._context, self._uuid), self._migration
+        if not instance or not migration or migration.status not in _NOT_BEGUN:
+            return False
+        if migration.migration_type == "evacuation":
+            return False
+        if instance.host != migration.source_compute:
+            return True
+        return any(each.id < migration.id for each in history.departures(instance)) and not (
+            self._placement.get_allocs_for_consumer(self._context, migration.uuid)["allocations"]
+        )
+
+    def _later(self) -> list[objects.Migration]:
+        return [
+            each
+            for each in history.later_than(self._migration)
+            if not Records(self._manager, self._uuid, each.uuid).has_crossed_a_move()
+        ]
+
     def _ends(self) -> set[str]:
         """A migration that names no destination yet is ended by that destination."""
         return {self._migration.source_compute, self._migration.dest_compute or self._manager.host}
@@ -81,8 +100,9 @@ class Records:
     def _check_is_latest(self, instance: objects.Instance) -> None:
         now = history.find_instance(self._context, self._uuid)
         # An evacuation leaves an earlier migration's records as they are.
-        later = history.later_than(self._migration)
-        if (now and not now.host) or any(each.migration_type != "evacuation" for each in later):
+        later = self._later()
+        is_shelved = now and (not now.host or now.vm_state == vm_states.SHELVED_OFFLOADED)
+        if is_shelved or any(each.migration_type != "evacuation" for each in later):
             raise _Overtaken
         if not now or (now.host, now.launched_at) != (instance.host, instance.launched_at):
             raise exception.MigrationError(reason="the instance has changed meanwhile")
@@ -150,12 +170,20 @@ class Records:
         wanted = held["allocations"]
         # An evacuation adds a share on its host. If it fails, it takes all of that host's away.
         if not wanted:
-            has = {kind for share in own["allocations"].values() for kind in share["resources"]}
-            if "MEMORY_MB" in has:
+            root, wanted = provider(home, node), own["allocations"]
+            if not self._later():  # a migration that was refused has left a share on its host
+                wanted = {
+                    uuid: share
+                    for uuid, share in wanted.items()
+                    if uuid == root or "MEMORY_MB" not in share["resources"]
+                }
+            has = {kind for share in wanted.values() for kind in share["resources"]}
+            if "MEMORY_MB" not in has:
+                needs = resources_from_flavor(instance, instance.flavor)
+                lost = {kind: each for kind, each in needs.items() if each and kind not in has}
+                wanted = wanted | {root: {"resources": lost}}
+            if wanted == own["allocations"]:
                 return
-            needs = resources_from_flavor(instance, instance.flavor)
-            lost = {kind: amount for kind, amount in needs.items() if amount and kind not in has}
-            wanted = own["allocations"] | {provider(home, node): {"resources": lost}}
         elif home != migration.source_compute:
             root = provider(home, node)
             tree = {each["uuid"] for each in placement.get_providers_in_tree(context, root)}

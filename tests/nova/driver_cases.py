@@ -1,6 +1,7 @@
 """The driver's gate, repair and refusals. test_driver.py runs these with Nova's packages."""
 
 import threading
+from datetime import datetime
 from types import SimpleNamespace
 from unittest.mock import ANY, MagicMock
 
@@ -17,15 +18,14 @@ def nova(tmp_path, monkeypatch):
     return SmallNova(tmp_path, monkeypatch.setattr)
 
 
-def order_in_mid_move(nova, name, outcome, task):
+def order_in_mid_move(nova, name, outcome, task, rival=None):
     """The move has its outcome only once the order has begun to wait for it."""
     migration, has_aborted = nova.migration("running"), threading.Event()
     nova.neutron.bindings["there"] = "INACTIVE"
     nova.start_with_note(migration)
     nova.gangwayd = {"abort": has_aborted.set, "wait": {"state": outcome}}
-    order = in_background(
-        getattr(nova.manager, name), nova.context, instance=nova.change(task_state=task)
-    )
+    sent = {"instance": nova.change(task_state=task)} | ({"migration": rival()} if rival else {})
+    order = in_background(getattr(nova.manager, name), nova.context, **sent)
     order.add_done_callback(lambda _: has_aborted.set())
     assert has_aborted.wait(PATIENCE) and not order.done()
     nova.run_spawned()
@@ -88,6 +88,52 @@ def test_a_migration_that_has_ended_needs_no_gangwayd(nova):
     assert nova.own.start_instance.called and nova.own._hard_reboot.called
 
 
+@pytest.mark.parametrize("outcome, home", [("moved", "there"), ("cancelled", "here")])
+def test_a_live_migration_that_crosses_a_move_is_written_off(nova, outcome, home):
+    def rival():
+        nova.neutron.bindings["third"] = "INACTIVE"
+        nova.shares[nova.uuid] = {"there", "third"}
+        return nova.migration("accepted", "here", "third")
+
+    order_in_mid_move(nova, "live_migration", outcome, "migrating", rival)
+    nova.own.live_migration.assert_not_called()
+    assert (nova.neutron.bindings, nova.shares[nova.uuid]) == ({home: "ACTIVE"}, {home})
+
+
+def test_a_cold_migration_that_crosses_a_move_is_refused_after_its_end_too(nova):
+    nova.start_with_note(nova.migration("running"))
+    nova.neutron.bindings["there"] = "INACTIVE"
+    rival = nova.migration("pre-migrating", "here", "third", "migration")
+    nova.gangwayd = {"wait": {"state": "cancelled"}, "may_start": ALLOWED}
+    nova.run_spawned()
+    assert nova.neutron.bindings == {"here": "ACTIVE"}
+    nova.shares[nova.uuid].add("third")
+    nova.own.resize_instance.side_effect = nova.driver.migrate_disk_and_power_off
+    with refused("second copy"):
+        nova.manager.resize_instance(nova.context, instance=nova.instance(), migration=rival)
+    assert nova.shares[nova.uuid] == {"here"}
+
+
+def test_a_migration_after_a_failed_one_is_carried_out(nova):
+    nova.start()
+    nova.migration("failed")
+    second = nova.migration("accepted")
+    nova.shares = {second.uuid: {"here"}, nova.uuid: {"there"}}
+    nova.manager.live_migration(nova.context, instance=nova.instance(), migration=second)
+    nova.own.live_migration.assert_called_once()
+
+
+def test_an_order_that_a_restart_has_lost_is_repeated_where_the_guest_is(nova):
+    nova.start_with_note(nova.migration("running"))
+    nova.manager._init_instance(nova.context, nova.change(task_state="powering-off"))
+    nova.gangwayd = {"wait": {"state": "moved"}}
+    nova.run_spawned()
+    assert nova.queue.prepare.call_args.kwargs["server"] == "there"
+    (context, name), sent = nova.queue.cast.call_args
+    getattr(nova.manager, name)(context, **sent)
+    nova.own._init_instance.assert_called_once()
+
+
 # ---- The repair
 
 
@@ -132,6 +178,16 @@ def test_a_lost_sources_accepted_migration_is_ended(nova):
     nova.start()
     finish(nova, migration, "stayed")
     assert (nova.status(migration), nova.instance().task_state) == ("error", None)
+
+
+def test_a_late_repair_leaves_an_instance_that_was_unshelved_on_its_source(nova):
+    nova.start()
+    migration = nova.migration("completed")
+    nova.change(vm_state="shelved_offloaded", task_state="spawning")
+    finish(nova, migration, "moved")
+    nova.change(vm_state="active", task_state=None, launched_at=datetime.max)
+    finish(nova, migration, "moved")
+    assert (nova.instance().host, nova.neutron.bindings) == ("here", {"here": "ACTIVE"})
 
 
 def archive(nova):

@@ -92,7 +92,7 @@ def service_of(site, host):
 def strike(site, fault, name):
     """Proves that it has ended what it should. Returns the function that mends it."""
     programs = {"nova-compute": "nova.cmd.compute", "libvirtd": "libvirtd", "gangwayd": "gangwayd"}
-    names_of = lambda pid: [Path(word).name for word in processes.arguments(pid)]
+    names_of = lambda pid: [Path(word).name for word in " ".join(processes.arguments(pid)).split()]
     # By the host's own folder, so that this does not share a mistake with Site.kill().
     own = site.lab.host(name).libvirt_run
     there = [

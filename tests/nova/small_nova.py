@@ -107,9 +107,16 @@ class SmallNova:
         for name in OF_MANAGER:
             setattr(self.manager, name, getattr(self.own, name))
         self.manager._get_power_state = lambda _: power_state.RUNNING if self.domains else 0
-        self.own.reportclient.get_allocs_for_consumer.side_effect = lambda _, consumer: {
-            "allocations": {"a": {"resources": {"MEMORY_MB": 1}}} if consumer == self.uuid else {}
+        self.shares = {self.uuid: {"here"}}  # Placement's providers, by consumer
+        self.own.reportclient.get_allocs_for_consumer = lambda _, consumer: {
+            "allocations": {
+                h: {"resources": {"MEMORY_MB": 1}} for h in self.shares.get(consumer, ())
+            }
         }
+        self.own.reportclient.post = self._allocate
+        patch(records, "resources_from_flavor", lambda *_: {"MEMORY_MB": 1})
+        find_node = lambda _, host, node: SimpleNamespace(uuid=host)
+        patch(objects.ComputeNode, "get_by_host_and_nodename", find_node)
         self.queue = self.own.compute_rpcapi.router.client.return_value
         self.queue.prepare.return_value = self.queue
         self.queue.call.return_value = False
@@ -131,8 +138,17 @@ class SmallNova:
             )
         self.uuid = str(uuid.uuid4())
         objects.Instance(
-            self.context, uuid=self.uuid, host="here", vm_state="active", project_id="p"
+            self.context,
+            uuid=self.uuid,
+            host="here",
+            vm_state="active",
+            project_id="p",
+            flavor=objects.Flavor(),
         ).create()
+
+    def _allocate(self, path, consumers, version):
+        self.shares |= {name: set(each["allocations"]) for name, each in consumers.items()}
+        return True
 
     def _answer(self, call):
         if call not in self.gangwayd:

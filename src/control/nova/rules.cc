@@ -15,9 +15,11 @@ bool does_nova_agree(const proto::NovaMigration& record, const NovaFacts& facts)
     // Nova leaves a migration open for ever if a service dies at the wrong moment.
     return has_ended || (facts.server->task != "migrating" && facts.is_old);
   }
-  if (facts.server->host == record.nova_source()) return false;
-  return (has_ended && facts.migration->status == "completed") ||
-         (facts.has_tried_to_mend && facts.server->task != "migrating");
+  const bool is_completed = has_ended && facts.migration->status == "completed";
+  // Once a driver has mended the records, only a later order can have brought it back.
+  if (facts.server->host == record.nova_source())
+    return is_completed && (facts.claim == NovaClaim::NONE || facts.has_tried_to_mend);
+  return is_completed || (facts.has_tried_to_mend && facts.server->task != "migrating");
 }
 
 }  // namespace

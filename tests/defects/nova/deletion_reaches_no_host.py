@@ -27,7 +27,6 @@ def case(site, has_trigger):
     if left:
         return f"a minute after its deletion, libvirt has {left}"
     move.end()
-    need("the end of its migration", lambda: server.history()[-1][3] != "running")
     need("its volume to be free", lambda: server.in_cinder() == ("available", []))
 
 

@@ -239,6 +239,16 @@ TEST(NovaRules, AFailedPreparationEndsOnlyWithItsRollback) {
   EXPECT_EQ(next_step({}, facts), NovaStep::kRelease);
 }
 
+TEST(NovaRules, AMigrationEndsAlthoughNovaHasBroughtItsInstanceBack) {
+  proto::NovaMigration record;
+  record.set_nova_source("source");
+  NovaFacts facts{.claim = NovaClaim::NONE, .server = {{"source", "ACTIVE"}}, .has_moved = true};
+  facts.migration.emplace().status = "running";
+  EXPECT_EQ(next_step(record, facts), NovaStep::kFinish);
+  facts.migration->status = "completed";
+  EXPECT_EQ(next_step(record, facts), NovaStep::kClose);
+}
+
 TEST_F(NovaTest, DoesNotAskAgainAfterAnAbortThroughNova) {
   test(1, [&]() -> Task<> {
     racks_->hold_orders = true;

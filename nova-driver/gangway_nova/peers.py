@@ -45,7 +45,7 @@ def runs_guest(manager: ComputeManager, host: str, instance: objects.Instance) -
     service = next((each for each in services if each.binary == "nova-compute"), None)
     if not service or service.forced_down:
         return False
-    if not manager.servicegroup_api.service_is_up(service):
+    if not manager.compute_api.servicegroup_api.service_is_up(service):
         return None
     try:
         there = client(manager, context, host).prepare(timeout=_ANSWER_SECONDS)

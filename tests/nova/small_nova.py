@@ -32,10 +32,10 @@ OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGIN
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
-    servicegroup_api
 """.split()
 
 CONF([], default_config_files=[])
+CONF.set_override("service_down_time", 3600)
 CONF.set_override("auth_type", "password", "cinder")
 rpc.messaging.TransportURL.parse(CONF)  # which registers the next option
 CONF.set_override("transport_url", "fake:/")
@@ -105,7 +105,7 @@ class SmallNova:
         self.driver = self.manager.driver
         self.driver._host = self.own.libvirt
         for name in OF_MANAGER:
-            setattr(self.manager, name, getattr(self.own, name))
+            patch(self.manager, name, getattr(self.own, name))
         self.manager._get_power_state = lambda _: power_state.RUNNING if self.domains else 0
         self.shares = {self.uuid: {"here"}}  # Placement's providers, by consumer
         self.own.reportclient.get_allocs_for_consumer = lambda _, consumer: {

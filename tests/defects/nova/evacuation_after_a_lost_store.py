@@ -41,8 +41,8 @@ def case(site, has_trigger):
         server.act("evacuate", {"host": "r02-h02"})
         need("the evacuation's end", lambda: len(server.history()) == count and not server.task())
         say(server.state(), server.history())
-        if server.runs_on() != ["r02-h01"]:
-            return f"it runs on {server.runs_on()}"
+        if server.runs_on() != ["r02-h01"] or server.state()[0] != "ACTIVE":
+            return f"it runs on {server.runs_on()}, and Nova has {server.state()}"
     api.put(NOVA, service, {"forced_down": False})
     restart()
     need("Nova to agree", lambda: server.state() == ("ACTIVE", None, "r02-h01"))

@@ -32,10 +32,10 @@ OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGIN
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
-    servicegroup_api
 """.split()
 
 CONF([], default_config_files=[])
+CONF.set_override("service_down_time", 3600)
 CONF.set_override("auth_type", "password", "cinder")
 rpc.messaging.TransportURL.parse(CONF)  # which registers the next option
 CONF.set_override("transport_url", "fake:/")
@@ -105,11 +105,18 @@ class SmallNova:
         self.driver = self.manager.driver
         self.driver._host = self.own.libvirt
         for name in OF_MANAGER:
-            setattr(self.manager, name, getattr(self.own, name))
+            patch(self.manager, name, getattr(self.own, name))
         self.manager._get_power_state = lambda _: power_state.RUNNING if self.domains else 0
-        self.own.reportclient.get_allocs_for_consumer.side_effect = lambda _, consumer: {
-            "allocations": {"a": {"resources": {"MEMORY_MB": 1}}} if consumer == self.uuid else {}
+        self.shares = {self.uuid: {"here"}}  # Placement's providers, by consumer
+        self.own.reportclient.get_allocs_for_consumer = lambda _, consumer: {
+            "allocations": {
+                h: {"resources": {"MEMORY_MB": 1}} for h in self.shares.get(consumer, ())
+            }
         }
+        self.own.reportclient.post = self._allocate
+        patch(records, "resources_from_flavor", lambda *_: {"MEMORY_MB": 1})
+        find_node = lambda _, host, node: SimpleNamespace(uuid=host)
+        patch(objects.ComputeNode, "get_by_host_and_nodename", find_node)
         self.queue = self.own.compute_rpcapi.router.client.return_value
         self.queue.prepare.return_value = self.queue
         self.queue.call.return_value = False
@@ -131,8 +138,17 @@ class SmallNova:
             )
         self.uuid = str(uuid.uuid4())
         objects.Instance(
-            self.context, uuid=self.uuid, host="here", vm_state="active", project_id="p"
+            self.context,
+            uuid=self.uuid,
+            host="here",
+            vm_state="active",
+            project_id="p",
+            flavor=objects.Flavor(),
         ).create()
+
+    def _allocate(self, path, consumers, version):
+        self.shares |= {name: set(each["allocations"]) for name, each in consumers.items()}
+        return True
 
     def _answer(self, call):
         if call not in self.gangwayd:

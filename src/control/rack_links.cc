@@ -309,6 +309,20 @@ bool RackLinks::expects_staging(const std::string& rack, const std::string& gang
   return known.reachable && known.cap <= cap && known.stagings.contains(gang);
 }
 
+Task<> RackLinks::await_caps() {
+  const auto is_kept = [](const Link& link) {
+    return link.given_up || link.leader == 0 || (link.cap != 0 && link.cap <= link.spec.cap);
+  };
+  // Only a step puts the stored caps into the racks' specs.
+  const Time stored = now();
+  term_.wake();
+  const auto are_kept = [&] {
+    return last_step_ > stored && std::ranges::all_of(std::views::values(links_), is_kept);
+  };
+  if (!co_await term_.until(are_kept, 2 * kTimeout))
+    throw Error(Error::kUnknown, "the cap is stored, but a rack's leader has not heard of it yet");
+}
+
 const proto::StagePass* RackLinks::ended_pass(uint64_t order) const {
   const auto found = ended_passes_.find(order);
   return found == ended_passes_.end() ? nullptr : &found->second;

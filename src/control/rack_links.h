@@ -79,6 +79,9 @@ class RackLinks {
   // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool expects_staging(const std::string& rack, const std::string& gang, uint64_t cap) const;
+  // Waits until no rack's leader grants at more than the cap that is stored now, or that rack has
+  // been given up on, which ends its moves. Throws Error::kUnknown if that takes too long.
+  Task<> await_caps();
   // Null if it has not started.
   const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;
   // The result of a pass, if that has come since the last forget_ended_passes(); or null.

@@ -174,10 +174,15 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
                         "The drain's id (default: the open drain, or else the latest)");
     return command;
   };
+  const std::string statuses =
+      "Exit status: 0 all done, and a drain's places are safe to switch off; 1 error;\n"
+      "2 bad input; 3 not done, or not safe.";
   add_for_drain("watch", "Show a drain's progress until it ends", attach)
+      ->footer(statuses)
       ->add_option("--report", options->report, "Write the report here, as JSON")
       ->type_name("FILE");
-  add_for_drain("report", "Show every move, pause, abort, resend and restart of a drain", report);
+  add_for_drain("report", "Show every move, pause, abort, resend and restart of a drain", report)
+      ->footer(statuses);
   add_for_drain("pause", "Abort the open moves, and start no more for now",
                 update_drain(api::UpdateDrain::PAUSE));
   add_for_drain("resume", "Continue a paused drain", update_drain(api::UpdateDrain::RESUME));

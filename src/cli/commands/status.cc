@@ -160,7 +160,8 @@ void events(Invocation& invocation, const Options& options) {
 void add_status_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  add(app, "status", "Show the health of the store, hosts and images", status);
+  add(app, "status", "Show the health of the store, hosts and images", status)
+      ->footer("Exit status: 0 shown, 1 error or a control host must be removed, 2 bad input.");
   CLI::App* command = add(app, "events", "Show who did what", events);
   command->add_option("--limit", options->limit, "How many of the latest events to show")
       ->capture_default_str()

@@ -157,6 +157,7 @@ Task<> ClusterApi::set_rack_cap(api::SetRackCap request, std::string actor) {
     }
     return Event{actor, "cap", rack, "", cap > 0 ? "set to " + format_bit_rate(cap) : "removed"};
   });
+  co_await reconciler->cluster.racks.await_caps();
 }
 
 Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {

@@ -320,6 +320,8 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
     return Event{actor, is_staging(drain) ? "staging" : "drain", listed(subjects_of(drain)),
                  request.id(), done};
   });
+  if (request.action() == api::UpdateDrain::SET_CAP)
+    co_await reconciler->cluster.racks.await_caps();
   // A cancellation is reported only when no guest is moving any more.
   const bool cancelling = request.action() == api::UpdateDrain::CANCEL;
   co_await reconciler->cluster.term.until(

@@ -4,8 +4,6 @@ whose status a script must read list none, among them two that say whether a rac
 control: asks `drain` and `roll`.
 """
 
-# Open: the helps of `status`, `drains watch` and `drains report` have no exit statuses.
-# Breaks: F9
 
 import os
 import subprocess

@@ -7,8 +7,6 @@ is answered as soon as the cap is stored, without a word that the rack has not h
 control: nothing is cut off.
 """
 
-# Open: a lower cap is acknowledged while the rack's leader still grants at the old one.
-# Breaks: A10
 # Slow: it takes about 35 s.
 
 import time

@@ -301,9 +301,8 @@ TEST_F(DrainTest, ARackHasTheLeastOfItsCaps) {
     EXPECT_EQ(racks_->cap("r2"), kDefaultCap / 4);
     EXPECT_EQ(racks_->cap("r3"), kDefaultCap);
     co_await update_drain(started, api::UpdateDrain::SET_CAP, kDefaultCap / 8);
-    co_await eventually([&] {
-      return racks_->cap("r1") == kDefaultCap / 8 && racks_->cap("r2") == kDefaultCap / 8;
-    });
+    EXPECT_EQ(racks_->cap("r1"), kDefaultCap / 8);  // by the time of the reply
+    EXPECT_EQ(racks_->cap("r2"), kDefaultCap / 8);
     racks_->hold_moves = false;
     co_await finish(started);
     co_await eventually([&] { return racks_->cap("r1") == kDefaultCap; });

@@ -218,10 +218,13 @@ Task<> Settlement::check_state() {
   if (!listing.domains.contains(uuid) || has_latest_definition() ||
       std::ranges::any_of(moves, may_be_latest))
     co_return;
-  const std::vector needs{"stateless " + uuid};
+  const std::vector needs{"stateless " + uuid, "vacant " + uuid};
   const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
   if (!unmet) throw Error(Error::kConflict, "{} does not answer", keeper);
-  if (unmet->front().empty()) co_return;
+  // A definition that would have kept the move away has been made since, to do without that state.
+  const auto went_there = [&](const auto& move) { return move.record.destination() == keeper; };
+  const bool is_new = !unmet->back().empty() && std::ranges::any_of(moves, went_there);
+  if (unmet->front().empty() || is_new) co_return;
   throw Error(Error::kConflict,
               "{} {}, which may be older than the guest's. Wait for the host that ran {} last. Or "
               "move that away, settle the domain, and put the state that it is to have there "

@@ -1,8 +1,10 @@
 """A host leads its rack, keeps its neighbour's connection open, and tells the coordinator that this
 neighbour is gone. The neighbour's guest must still be drained, and the bar must end with the drain.
+With `idle` it lists that neighbour, and starts no move, which takes 45 s to judge.
 """
 
 import contextlib
+import sys
 
 from common import ask, attempt, lab_up
 from harness import scenario, vms, wait_for
@@ -16,7 +18,8 @@ def main():
         neighbour = lab.vms()["web-0001"]["host"]
         (hostile,) = {"r01-h01", "r01-h02"} - {neighbour}
         leader = HostileLeader(lab, hostile, live=[hostile, neighbour])
-        leader.live = [hostile]
+        if "idle" not in sys.argv:
+            leader.live = [hostile]
         status, said = attempt(
             lab, "drain", neighbour, "--to", "r02", "--max-pause", "60s", timeout=100
         )

@@ -80,7 +80,7 @@ Agent::Agent(net::Network& network, Settings settings)
       dedup_(
           vault_, member_, settings_.arrivals_log,
           [this] { return as_residents(guests_.running()); }, cache_budget_,
-          settings_.max_staged_bytes),
+          settings_.staging_limits),
       vault_reconciler_(vault_, member_, fenced_ledger_, dedup_, guests_, settings_.scrubs),
       domains_(open_domains()) {
   replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {

@@ -35,7 +35,7 @@ struct Settings {
   // For dedup::CacheBudget. Without the callback, the cache borrows no memory.
   uint64_t cache_bytes = 256 * kMiB;
   std::function<void(uint64_t)> on_cache_borrowed = nullptr;
-  uint64_t max_staged_bytes = UINT64_MAX;
+  dedup::StagingLimits staging_limits;
   bool scrubs = true;  // false in tests whose damage must stay until a move meets it
 };
 

@@ -149,10 +149,12 @@ void Reconciler::step_drains(const Changes& changes) {
 }
 
 void Reconciler::step_stagings(std::map<std::string, RackSpec>& specs) {
-  for (const std::string& id : cluster.records.open_stagings()) {
-    if (stagers_.contains(id)) continue;
-    stagers_[id] =
-        std::make_shared<Stager>(cluster, id, [this, id] { return other_drains_and_stagings(id); });
+  for (const Names* open : {&cluster.records.open_stagings(), &cluster.records.open_drains()}) {
+    for (const std::string& id : *open) {
+      if (stagers_.contains(id) || !record_of(id).has_staging()) continue;
+      stagers_[id] = std::make_shared<Stager>(cluster, id,
+                                              [this, id] { return other_drains_and_stagings(id); });
+    }
   }
   for (const auto& [id, stager] : stagers_) stager->step(specs);
   std::erase_if(stagers_, [](const auto& entry) { return entry.second->is_over(); });
@@ -230,6 +232,11 @@ OtherDrains Reconciler::other_drains_and_stagings(const std::string& staging) co
     }
   }
   return others;
+}
+
+bool Reconciler::awaits_staged_holders() const {
+  return std::ranges::any_of(stagers_,
+                             [](const auto& each) { return each.second->awaits_holders(); });
 }
 
 void Reconciler::hand_over_staging(proto::DrainRecord& adopting) const {

@@ -39,6 +39,7 @@ class Reconciler {
   // A staging reserves no memory against a drain, but two stagings do not count on the same.
   OtherDrains other_drains_and_stagings(const std::string& staging) const;
   void hand_over_staging(proto::DrainRecord& adopting) const;  // see Stager::hand_over()
+  bool awaits_staged_holders() const;                          // see Holders::is_awaited()
   std::string drain_of(const std::string& guest) const;        // the open one, or nothing
   Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long
   bool has_taken_up(const std::string& drain) const;

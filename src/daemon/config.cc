@@ -225,8 +225,7 @@ uint64_t read_daemon_memory(const ConfigTable& root, const Config& config) {
   const uint64_t bytes = root.size("daemon_memory", 32 * kMiB);
   const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
   if (guest_host == nullptr) return bytes;
-  // The shortest queues, and the hashes and index entries of each page (journal/daemon-memory.md).
-  const uint64_t least_mib = 80 + (guest_host->memory_bytes / 32 + kMiB - 1) / kMiB;
+  const uint64_t least_mib = memory_for_drains(*guest_host) / kMiB + 16;  // for stagings
   if (bytes >= least_mib * kMiB) return bytes;
   root.reject("daemon_memory",
               fmt::format("must be at least {}MiB: a daemon needs 80 MiB, and 1/32 of `memory` for "

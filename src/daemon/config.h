@@ -26,6 +26,11 @@ struct GuestHostConfig {
   std::optional<nova::HostSettings> nova;
 };
 
+// The shortest queues, and the hashes and index entries of each page (journal/daemon-memory.md).
+inline uint64_t memory_for_drains(const GuestHostConfig& host) {
+  return (64 + (host.memory_bytes / 32 + kMiB - 1) / kMiB) * kMiB;
+}
+
 struct ControlHostConfig {
   std::string api_address;
   control::Settings coordinator;

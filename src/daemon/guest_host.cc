@@ -70,7 +70,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .cpu_limiter = &cpu_limiter(),
        .cache_bytes = config.daemon_memory / 4,
        .on_cache_borrowed = limit_memory,
-       .max_staged_bytes = host.max_staged_bytes});
+       .staging_limits = {host.max_staged_bytes, config.daemon_memory - memory_for_drains(host)}});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

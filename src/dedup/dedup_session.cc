@@ -34,7 +34,9 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
       arrivals_log_(arrivals_log),
       staging_disk_(staging_disk),
       cache_(std::make_shared<PageCache>(
-          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {}
+          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {
+  store_.core_transfers().keep_at_most(staging_disk.limits().for_transfers());
+}
 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
@@ -62,19 +64,25 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   size_t frames = 0;
   for (const auto& log : logs) {
     if (stopped_) break;
+    const bool is_staged = staging_disk_.owns(*log);
     std::vector<vault::Extent> records;
     const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
       ++frames;
-      if (staging_disk_.owns(*log))
-        return store_.staged().add(log, extent, share_fingerprints(label.fingerprints));
-      store_.add_other(log, extent, label);
-      if (label.kind == vault::Kind::kRecord) records.push_back(extent);
+      if (label.kind == vault::Kind::kRecord) {
+        records.push_back(extent);
+      } else if (is_staged) {
+        store_.staged().add(log, extent, share_fingerprints(label.fingerprints));
+      } else {
+        store_.add_other(log, extent, label);
+      }
     };
     if (const auto error = co_await try_await(log->list(add))) {
       spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
     }
     co_await for_each_index(records.size(), vault::kFramesAtOnce, [&](size_t i) -> Task<> {
-      co_await try_await(read_record(log, records[i]));
+      Task<> read =
+          is_staged ? store_.staged().read_note(log, records[i]) : read_record(log, records[i]);
+      co_await try_await(std::move(read));
     });
   }
   if (now() > began + kMaxWaitForLogs) {
@@ -105,7 +113,7 @@ page::Fingerprinter DedupSession::fingerprinter(std::string_view isolated_tenant
 IndexServer& DedupSession::server() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!server_) {
-    server_ = std::make_shared<IndexServer>(peers_, gang_.id());
+    server_ = std::make_shared<IndexServer>(peers_, gang_.id(), gang_.is_staging());
     server_->start();
   }
   return *server_;
@@ -122,6 +130,13 @@ std::shared_ptr<vault::Log> DedupSession::staging_log() {
   return store_.staged().open_log([&] { return staging_disk_.new_log(gang_.id()); });
 }
 
+Task<> DedupSession::sweep_staged() {
+  co_await logs_loaded();
+  if (const auto error =
+          co_await try_await(store_.staged().sweep([this] { return staging_log(); })))
+    spdlog::warn("erasing staged pages: {} (drain={})", error->what(), gang_.id());
+}
+
 RecordWriter& DedupSession::records() {
   if (!records_) records_ = std::make_shared<RecordWriter>(writer());
   return *records_;
@@ -131,6 +146,36 @@ Task<> DedupSession::read_record(std::shared_ptr<vault::Log> log, vault::Extent 
   const vault::Frame::Contents record = co_await log->unpack(extent, Priority::kNormal);
   for (CoreTransfer& each : RecordWriter::read(record))
     store_.core_transfers().add(std::move(each));
+  others_records_.emplace_back(log, extent);
+}
+
+// Those in memory come first. If some have been forgotten, all records on the disk follow.
+Task<proto::CoreTransfers> DedupSession::list_core_transfers(proto::ListCoreTransfers request) {
+  constexpr uint64_t kFirstOnDisk = uint64_t{1} << 62;
+  constexpr size_t kBytesInReply = 128 * kKiB;
+  co_await logs_loaded();
+  if (request.cursor() < kFirstOnDisk) {
+    proto::CoreTransfers reply = store_.core_transfers().list(request);
+    if (reply.cursor() == 0 && store_.core_transfers().has_forgotten_some())
+      reply.set_cursor(kFirstOnDisk);
+    co_return reply;
+  }
+  flush_records();
+  const size_t own = records_ ? records_->written().size() : 0;
+  const size_t all = own + others_records_.size();
+  size_t next = request.cursor() - kFirstOnDisk;
+  CoreTransferLog some;
+  for (; next < all && some.bytes() < kBytesInReply; ++next) {
+    const auto place = next < own ? std::pair(writer_->log(), records_->written()[next])
+                                  : others_records_[next - own];
+    const auto record = co_await place.first->unpack(place.second, Priority::kNormal);
+    for (CoreTransfer& each : RecordWriter::read(record)) some.add(std::move(each));
+  }
+  request.clear_cursor();
+  proto::CoreTransfers reply = some.list(request);
+  GANGWAY_CHECK(reply.cursor() == 0);
+  if (next < all) reply.set_cursor(kFirstOnDisk + next);
+  co_return reply;
 }
 
 const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) const {
@@ -146,6 +191,7 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
   constexpr int kFingerprintsInReply = 200'000;
   proto::ShardContents reply;
   reply.set_loading(loading_);
+  reply.set_dropped(store_.staged().dropped());
   std::vector<bool> covered(kShards);
   for (const uint32_t shard : request.shards()) {
     if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
@@ -154,7 +200,7 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
     covered[shard] = true;
     reply.set_shards(reply.shards() + 1);
   }
-  for (const page::Fingerprint fingerprint : in_flight_.being_pulled()) {
+  for (const page::Fingerprint fingerprint : in_flight_.being_pulled(request.with_claimed())) {
     if (covered[shard_of(fingerprint)]) reply.add_stored(fingerprint);
   }
   return reply;
@@ -207,7 +253,7 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   std::vector<VerifiedPages> found =
       co_await store_.read(fingerprints, wanted, fingerprinter, priority, damaged);
   reply.body.set_damaged(damaged);
-  reply.body.set_lost_staged(store_.staged().has_lost_some());
+  reply.body.set_lost_staged(store_.staged().has_lost_some() || store_.staged().dropped() > 0);
   const std::span<const page::Proof> proofs(request.proofs().data(), request.proofs_size());
   const page::Prover prover(fingerprinter, request.source(), caller);
   for (VerifiedPages& pages : found) {

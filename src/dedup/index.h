@@ -65,11 +65,23 @@ class Index {
   // since the guest may overwrite that.
   void announce(page::Fingerprint fingerprint, Host holder, bool stored);
   void drop(size_t shard);
+  size_t size();
+
+  // These three forget the pages that no host has any longer: those that have been neither
+  // confirmed nor claimed since their shard was put in doubt.
+  void doubt(size_t shard);
+  void confirm(page::Fingerprint fingerprint);
+  void drop_doubted(size_t shard);
 
   void prefetch(page::Fingerprint fingerprint) const { entries_.prefetch(fingerprint); }
 
  private:
-  ByFingerprint<Entry> entries_;
+  struct Kept {
+    Entry entry;
+    bool is_doubted = false;
+  };
+
+  ByFingerprint<Kept> entries_;
 };
 
 }  // namespace gangway::dedup

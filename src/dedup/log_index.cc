@@ -7,9 +7,15 @@ LogIndex::LogIndex(std::shared_ptr<vault::Log> log)
       shards_(kShards, Shard(0, AsFingerprint{&frames_}, AsFingerprint{&frames_})) {}
 
 void LogIndex::add(vault::Extent extent, vault::Kind kind, SharedFingerprints fingerprints) {
-  const uint32_t frame = frames_.size();
-  if (frame >= 1 << 24) throw Error(Error::kNoRoom, "a log has too many frames");
-  frames_.push_back({extent, kind, fingerprints, fingerprints->data()});
+  if (free_numbers_.empty()) {
+    if (frames_.size() >= 1 << 24) throw Error(Error::kNoRoom, "a log has too many frames");
+    free_numbers_.push_back(frames_.size());
+    frames_.emplace_back();
+  }
+  const uint32_t frame = free_numbers_.back();
+  free_numbers_.pop_back();
+  frames_[frame] = {extent, kind, fingerprints, fingerprints->data()};
+  pages_held_ += fingerprints->size();
   for (const page::Fingerprint fingerprint : *fingerprints) prefetch(fingerprint);
   for (uint32_t slot = 0; slot < fingerprints->size(); ++slot) {
     Shard& shard = shards_[shard_of((*fingerprints)[slot])];
@@ -32,6 +38,28 @@ vault::Location LogIndex::location(Entry entry) const {
 
 void LogIndex::list(size_t shard, proto::ShardContents& into) const {
   for (const Entry entry : shards_[shard]) into.add_stored(AsFingerprint{&frames_}.of(entry));
+}
+
+size_t LogIndex::slots_in(uint32_t frame) const {
+  return frames_[frame].fingerprints ? frames_[frame].fingerprints->size() : 0;
+}
+
+std::vector<std::pair<uint32_t, page::Fingerprint>> LogIndex::listed_in(uint32_t frame) const {
+  std::vector<std::pair<uint32_t, page::Fingerprint>> listed;
+  for (uint32_t slot = 0; slot < slots_in(frame); ++slot) {
+    const page::Fingerprint fingerprint = frames_[frame].first[slot];
+    const auto entry = find(fingerprint);
+    if (entry && entry->frame == frame && entry->slot == slot)
+      listed.emplace_back(slot, fingerprint);
+  }
+  return listed;
+}
+
+vault::Extent LogIndex::drop(uint32_t frame) {
+  for (const auto& [slot, fingerprint] : listed_in(frame)) erase(fingerprint);
+  pages_held_ -= slots_in(frame);
+  free_numbers_.push_back(frame);
+  return std::exchange(frames_[frame], {}).extent;
 }
 
 }  // namespace gangway::dedup

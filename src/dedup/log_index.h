@@ -14,7 +14,7 @@ namespace gangway::dedup {
 class LogIndex {
  public:
   struct Entry {
-    uint32_t frame : 24;  // numbered from 0, as they were added
+    uint32_t frame : 24;  // numbered from 0, as they were added, unless some were dropped
     uint32_t slot : 8;
   };
 
@@ -35,6 +35,14 @@ class LogIndex {
   vault::Location location(Entry entry) const;
   bool is_whole(Entry entry) const { return frames_[entry.frame].kind == vault::Kind::kPages; }
   void list(size_t shard, proto::ShardContents& into) const;
+
+  uint32_t frame_numbers() const { return frames_.size(); }  // all are below this
+  size_t frames_held() const { return frames_.size() - free_numbers_.size(); }
+  size_t pages_held() const { return pages_held_; }  // in those, listed or not
+  size_t slots_in(uint32_t frame) const;
+  // The slots of a frame that find() can give, with their fingerprints.
+  std::vector<std::pair<uint32_t, page::Fingerprint>> listed_in(uint32_t frame) const;
+  vault::Extent drop(uint32_t frame);  // a later frame gets its number
 
  private:
   struct Frame {
@@ -57,6 +65,8 @@ class LogIndex {
 
   const std::shared_ptr<vault::Log> log_;
   std::vector<Frame> frames_;
+  std::vector<uint32_t> free_numbers_;
+  size_t pages_held_ = 0;
   std::vector<Shard> shards_;
 };
 

@@ -32,10 +32,11 @@ void RecordWriter::flush() {
   const auto call_each = [all](auto callback) {
     for (const DurabilityCallbacks& each : *all) (each.*callback)();
   };
-  writer_->append(vault::Frame::make(writer_->log()->key(), {.kind = vault::Kind::kRecord},
-                                     as_bytes(plain), plain.size()),
-                  {.replicated = std::bind_front(call_each, &DurabilityCallbacks::replicated),
-                   .synced = std::bind_front(call_each, &DurabilityCallbacks::synced)});
+  written_.push_back(
+      writer_->append(vault::Frame::make(writer_->log()->key(), {.kind = vault::Kind::kRecord},
+                                         as_bytes(plain), plain.size()),
+                      {.replicated = std::bind_front(call_each, &DurabilityCallbacks::replicated),
+                       .synced = std::bind_front(call_each, &DurabilityCallbacks::synced)}));
 }
 
 std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& record) {
@@ -50,7 +51,8 @@ std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& recor
   for (const proto::CoreTransfers::Frame& frame : listed.frames()) {
     transfers.push_back(
         {frame.id(), static_cast<vault::Origin>(frame.origin()),
-         share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()})});
+         share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()}),
+         /*is_recorded=*/true});
   }
   return transfers;
 }

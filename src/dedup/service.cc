@@ -25,14 +25,15 @@ bool has_ticket(const proto::Fetch& request, std::string_view key) {
 }  // namespace
 
 Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-                 ListResidents residents, CacheBudget& cache_budget, uint64_t max_staged_bytes)
+                 ListResidents residents, CacheBudget& cache_budget, StagingLimits limits)
     : vault_(vault),
       member_(member),
       peers_(member.network(), member.view(), member.changed()),
       arrivals_log_(arrivals_log),
       residents_(std::move(residents)),
       cache_budget_(cache_budget),
-      staging_disk_(vault, member.name(), max_staged_bytes) {
+      staging_disk_(vault, member.name(), limits,
+                    {[this] { return staged_memory(); }, [this] { return sweep_one(); }}) {
   route(member.network().router());
   spawn("closing gangs", close_finished_gangs());
   spawn("tending staged pages", tend_staged_pages());
@@ -61,9 +62,12 @@ void Service::route(net::Router& router) {
   router.on<proto::ListCoreTransfers>(Allow::kOwnRack,
                                       [this](auto& request, Call&) -> Task<proto::CoreTransfers> {
                                         const auto held = co_await session(request.gang());
-                                        co_await held->logs_loaded();
-                                        co_return held->store().core_transfers().list(request);
+                                        co_return co_await held->list_core_transfers(request);
                                       });
+  router.on<proto::ReviewStagedOnHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
+    member_.require_leader(call);
+    return review_staged(request.question());
+  });
   router.on<proto::CountResendsOnHost>(
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::ResendCount> {
         member_.require_leader(call);
@@ -163,6 +167,37 @@ void Service::list_logs(proto::LastWork& into) const {
     if (!is_settled) continue;
     for (const std::string& mirror : writer->whole_mirrors()) listed.add_whole_on(mirror);
   }
+}
+
+uint64_t Service::staged_memory() const {
+  uint64_t sum = 0;
+  for (const auto& [gang, entry] : entries_) sum += entry->session->store().staged().memory_bytes();
+  return sum;
+}
+
+Task<bool> Service::sweep_one() {
+  const auto found = std::ranges::find_if(entries_, [](const auto& entry) {
+    return entry.second->session->store().staged().is_worth_a_sweep();
+  });
+  if (found == entries_.end() || !vault_.disk().fault().empty()) co_return false;
+  const std::shared_ptr<DedupSession> held = found->second->session;
+  co_await held->sweep_staged();
+  co_return true;
+}
+
+Task<proto::StagedOnHost> Service::review_staged(proto::ReviewStaged review) {
+  if (!entries_.contains(review.gang()) && !staging_disk_.has_logs_of(review.gang()))
+    co_return proto::StagedOnHost();
+  const auto held = co_await session(review.gang());
+  co_await held->logs_loaded();
+  StagedPages& staged = held->store().staged();
+  staged.apply(review, member_.name());
+  if (staged.awaits_sweep())
+    spawn("erasing an isolated guest's pages", [held] { return held->sweep_staged(); });
+  proto::StagedOnHost list = co_await staged.list_guests();
+  for (auto& guest : *list.mutable_guests())
+    guest.set_is_whole(guest.is_whole() && vault_.disk().fault().empty());
+  co_return list;
 }
 
 Task<> Service::free_a_full_disk() {

@@ -11,8 +11,7 @@ class Service {
   using ListResidents = std::function<Residents()>;
 
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-          ListResidents residents, CacheBudget& cache_budget,
-          uint64_t max_staged_bytes = UINT64_MAX);
+          ListResidents residents, CacheBudget& cache_budget, StagingLimits limits = {});
 
   // Throws as rack::Member::gang() does, unless the gang is open.
   Task<std::shared_ptr<DedupSession>> session(std::string gang);
@@ -35,6 +34,9 @@ class Service {
   Task<> require_permitted(const proto::Fetch& request, const std::string& caller);
   Task<> close_finished_gangs();
   Task<> tend_staged_pages();
+  uint64_t staged_memory() const;
+  Task<bool> sweep_one();
+  Task<proto::StagedOnHost> review_staged(proto::ReviewStaged review);
 
   vault::Vault& vault_;
   rack::Member& member_;

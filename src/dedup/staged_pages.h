@@ -3,12 +3,14 @@
 #include <map>
 
 #include "dedup/log_index.h"
+#include "dedup/staged_guest.h"
 #include "dedup/verified_pages.h"
 
 namespace gangway::dedup {
 
 // The pages that one gang has staged on this host, by fingerprint. They lie in logs of the vault,
-// which have no mirror. See docs/staging.md. Loop only.
+// which have no mirror. This is the one place that knows whose they are, what they cost, and
+// whether they are still there. See journal/staged-owners.md. Loop only.
 class StagedPages {
  public:
   // Some pages, ready for a log.
@@ -23,9 +25,10 @@ class StagedPages {
   // The log that takes new pages. `make` is called if there is none, or it has been erased.
   std::shared_ptr<vault::Log> open_log(const std::function<std::shared_ptr<vault::Log>()>& make);
   void append(const std::shared_ptr<vault::Log>& log, const Frame& frame);
-  // For a frame that an earlier daemon wrote.
+  // These two are for frames that an earlier daemon wrote.
   void add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
            SharedFingerprints fingerprints);
+  Task<> read_note(std::shared_ptr<vault::Log> log, vault::Extent extent);
 
   void prefetch(page::Fingerprint fingerprint) const;
   vault::Location find(page::Fingerprint fingerprint) const { return locate(fingerprint).second; }
@@ -34,27 +37,68 @@ class StagedPages {
   Task<VerifiedPages> read(std::span<const page::Fingerprint> fingerprints, IndexList which,
                            const page::Fingerprinter& fingerprinter, Priority priority);
   // Whether some were found damaged, or were erased to free the disk.
-  bool has_lost_some() const;
+  bool has_lost_some() const { return losses() > 0; }
+  uint64_t dropped() const { return dropped_; }  // by sweeps, in pages
+  uint64_t memory_bytes() const;                 // with their share of the rack's index
 
-  // The fingerprint that each page of a guest was last staged with, or 0. It is only in memory.
-  // A guest is known by its host too, since deltas show a source something of the earlier pages.
+  // A guest is known by its source too, since deltas show a source something of the earlier pages.
   // Under another dedup domain its fingerprints would seem damaged.
-  struct Owner {
-    std::string host, guest, dedup_domain;
-    auto operator<=>(const Owner&) const = default;
-  };
-  using Layout = std::vector<page::Fingerprint>;
-  std::shared_ptr<Layout> layout(const Owner& guest, size_t pages);
-  std::shared_ptr<const Layout> find_layout(const Owner& guest) const;  // or null
+  std::shared_ptr<StagedGuest> guest(const proto::StagedOwner& owner, size_t pages);
+  std::shared_ptr<const StagedGuest::Layout> find_layout(const proto::StagedOwner& owner,
+                                                         size_t pages) const;  // or null
+  // Makes a page that is staged here one of that guest's. See StagedGuest::set().
+  void assign(StagedGuest& guest, PageNumber page, page::Fingerprint fingerprint,
+              page::Fingerprint stored);
+  // Names the guest in the log. Call it before the guest's first page goes there.
+  void introduce(const std::shared_ptr<vault::Log>& log, StagedGuest& guest);
+  Task<> sync(std::shared_ptr<vault::Log> log, StagedGuest& guest);  // its pages and its notes
+  uint64_t losses() const;  // it grows whenever some guest's pages may have been lost
+
+  // A page that only a withdrawn guest has is never read again. A sweep must then follow, since
+  // all reads wait for it.
+  void apply(const proto::ReviewStaged& review, const std::string& host);
+  bool awaits_sweep() const { return withdrawals_ != swept_withdrawals_; }
+  Task<proto::StagedOnHost> list_guests();
+
+  // A sweep erases the pages that no guest has, and those of obsolete guests. They are otherwise
+  // kept, since one that came back would cross again. It throws if the disk fails.
+  bool is_worth_a_sweep() const;
+  Task<> sweep(std::function<std::shared_ptr<vault::Log>()> open);
 
  private:
-  std::pair<vault::Log*, vault::Location> locate(page::Fingerprint fingerprint) const;
+  struct IndexedLog {
+    explicit IndexedLog(std::shared_ptr<vault::Log> log) : index(std::move(log)) {}
 
-  std::deque<LogIndex> logs_;
-  std::map<Owner, std::shared_ptr<Layout>> layouts_;
+    LogIndex index;
+    std::vector<uint16_t> used;           // in a sweep, by frame: a bit for each slot
+    std::vector<vault::Extent> unneeded;  // and still on the disk
+  };
+  using GuestKey = std::tuple<std::string, std::string, std::string, size_t>;
+
+  IndexedLog& indexed(const std::shared_ptr<vault::Log>& log);
+  std::pair<vault::Log*, vault::Location> locate(page::Fingerprint fingerprint) const;
+  vault::Extent put(const std::shared_ptr<vault::Log>& log, const vault::Frame& frame);
+  void write_note(const std::shared_ptr<vault::Log>& log, StagedGuest& guest, size_t part);
+  void forget_guests(bool StagedGuest::* flag);
+  void mark_used(page::Fingerprint fingerprint);
+  Task<> unlist_unused();
+  Task<> rewrite(LogIndex& index, uint32_t frame, std::shared_ptr<vault::Log> to);
+  Task<> discard_unneeded();
+
+  std::deque<IndexedLog> logs_;
+  std::map<GuestKey, std::shared_ptr<StagedGuest>> guests_;
+  std::vector<StagedGuest::Note> orphaned_notes_;  // they go only after their guests' pages
   std::shared_ptr<vault::Log> open_;
-  uint64_t end_ = 0;  // of that
-  bool found_damage_ = false;
+  uint64_t end_ = 0;       // of that
+  uint64_t outdated_ = 0;  // at most so many pages are no guest's
+  uint64_t damaged_ = 0;
+  uint64_t dropped_ = 0;
+  uint64_t withdrawals_ = 0, swept_withdrawals_ = 0;
+  bool is_marking_ = false;
+  CondVar swept_;
+  Semaphore sweeping_;
+  std::shared_ptr<const void> reading_ = std::make_shared<bool>();  // each read holds a copy
+  Semaphore discarding_;
 };
 
 }  // namespace gangway::dedup

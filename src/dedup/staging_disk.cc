@@ -47,8 +47,11 @@ std::string StagingDisk::why_no_room(uint64_t more) const {
     return "its destination's disk has failed: " + fault;
   for (const auto& log : logs()) more += log->queued_bytes();
   const uint64_t staged = bytes() + more;
-  if (staged > max_bytes_)
-    return fmt::format("its destination's staging_disk is only {}", format_bytes(max_bytes_));
+  if (staged > limits_.disk_bytes)
+    return fmt::format("its destination's staging_disk is only {}",
+                       format_bytes(limits_.disk_bytes));
+  if (contents_.memory_bytes() > limits_.for_pages())
+    return "its destination's daemon_memory has no room for more";
   const uint64_t free = vault_.free_bytes();
   if (free < more + std::max(kLeftFree, staged / kStagedForEachByteFree))
     return fmt::format("its destination's disk has only {} left", format_bytes(free));
@@ -56,9 +59,13 @@ std::string StagingDisk::why_no_room(uint64_t more) const {
 }
 
 Task<std::shared_ptr<const void>> StagingDisk::reserve(uint64_t bytes) {
+  const Semaphore::Permit turn = co_await reserving_.acquire();
   for (std::string why_not; !(why_not = why_no_room(reserved_ + bytes)).empty();) {
-    if (reserved_ == 0) throw Error(Error::kNoRoom, "{}", why_not);
-    co_await released_.wait();
+    if (reserved_ > 0) {
+      co_await released_.wait();
+    } else if (const bool has_swept = co_await contents_.sweep(); !has_swept) {
+      throw Error(Error::kNoRoom, "{}", why_not);
+    }
   }
   reserved_ += bytes;
   co_return std::shared_ptr<const void>(this, [this, bytes](const void*) {

@@ -4,14 +4,33 @@
 
 namespace gangway::dedup {
 
+struct StagingLimits {
+  uint64_t disk_bytes = UINT64_MAX;
+  uint64_t memory_bytes = UINT64_MAX;  // what the daemon has beyond the needs of a drain
+
+  uint64_t for_transfers() const { return memory_bytes / 4; }  // in a CoreTransferLog
+  uint64_t for_pages() const { return memory_bytes - for_transfers(); }
+};
+
 // The part of a host's vault that holds staged pages, of all gangs. Those are only hints, so they
 // leave a share of the disk free, and are erased if it fills up anyway. Loop only.
 class StagingDisk {
  public:
   using Logs = std::vector<std::shared_ptr<vault::Log>>;
 
-  StagingDisk(vault::Vault& vault, const std::string& host, uint64_t max_bytes)
-      : vault_(vault), writer_(host + " staging"), max_bytes_(max_bytes) {}
+  // The StagedPages of all gangs.
+  struct Contents {
+    std::function<uint64_t()> memory_bytes;
+    std::function<Task<bool>()> sweep;  // false if that would gain nothing
+  };
+
+  StagingDisk(vault::Vault& vault, const std::string& host, StagingLimits limits, Contents contents)
+      : vault_(vault),
+        writer_(host + " staging"),
+        limits_(limits),
+        contents_(std::move(contents)) {}
+
+  const StagingLimits& limits() const { return limits_; }
 
   // A log's id tells whether it is one of these, so that needs no key.
   bool owns(const vault::Log& log) const;
@@ -21,7 +40,7 @@ class StagingDisk {
   uint64_t bytes() const;
 
   // Holds that much room while the result lives. Throws Error::kNoRoom if there is none, even once
-  // all other reservations have ended.
+  // all other reservations have ended, and outdated pages have gone.
   Task<std::shared_ptr<const void>> reserve(uint64_t bytes);
   // Erases logs for as long as the disk is nearly full. Those that `is_in_use` accepts go last.
   Task<> give_way(std::function<bool(const vault::Log&)> is_in_use);
@@ -32,7 +51,9 @@ class StagingDisk {
 
   vault::Vault& vault_;
   const std::string writer_;
-  const uint64_t max_bytes_;
+  const StagingLimits limits_;
+  const Contents contents_;
+  Semaphore reserving_;
   uint64_t reserved_ = 0;
   CondVar released_;
   Semaphore erasing_;

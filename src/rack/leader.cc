@@ -7,6 +7,7 @@
 #include "base/lists.h"
 #include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
+#include "proto/staging.pb.h"
 #include "rack/host_flags.h"
 
 namespace gangway::rack {
@@ -101,6 +102,11 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
     const auto leader = co_await current();
     co_return co_await relay_last_work(request, leader->connections_to(request.hosts()),
                                        leader->uplink_);
+  });
+  router.on<proto::ReviewStaged>(kControl, [=](auto& request, Call&) -> Task<proto::StagedInRack> {
+    const auto leader = co_await current();
+    co_return co_await relay<proto::StagedInRack, proto::ReviewStagedOnHost>(
+        request, leader->connections_to(request.hosts()), leader->uplink_);
   });
   router.on<proto::AskLibvirt>(kControl, [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
     const auto leader = co_await current();

@@ -21,7 +21,7 @@ struct Destination {
   SavingEstimate savings = {};
   bool stopped = false;
   Puller puller = nullptr;  // only for a source that is no PageSender
-  std::shared_ptr<const dedup::StagedPages::Layout> staged_layout = nullptr;  // of its guest
+  std::shared_ptr<const dedup::StagedGuest::Layout> staged_layout = nullptr;  // of its guest
 
   bool is_within_rack() const { return source->peer().rack == session->rack(); }
   bool is_abandoned() const { return stopped || session->stopped(); }

@@ -7,8 +7,7 @@ namespace gangway::transfer {
 bool EarlierVersions::add(const IndexList& absent, IndexList& to_read) {
   const auto& layout = destination_.staged_layout;
   const page::DigestTable& table = destination_.sink.table();
-  if (!layout || layout->size() != table.size() || offer_.priority == Priority::kUrgent ||
-      !destination_.session->gang().compress()) {
+  if (!layout || offer_.priority == Priority::kUrgent || !destination_.session->gang().compress()) {
     return false;
   }
   const size_t count = offer_.pages.size();

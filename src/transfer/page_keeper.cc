@@ -154,10 +154,15 @@ class CacheKeeper : public PageKeeper {
 
 class StagingKeeper : public PageKeeper {
  public:
-  explicit StagingKeeper(dedup::DedupSession& session)
-      : store_(session.store()), log_(session.staging_log()) {}
+  StagingKeeper(dedup::DedupSession& session, const PageSink& sink)
+      : store_(session.store()),
+        guest_(sink.as_staged()),
+        fingerprinter_(session.fingerprinter(sink.isolated_tenant(), 0)),
+        log_(session.staging_log()) {}
 
   Task<bool> wait_for_room(Priority /*priority*/) override {
+    if (guest_->is_withdrawn)
+      throw Error(Error::kConflict, "it has changed since the staging was planned");
     if (log_->is_removed()) throw Error(Error::kNoRoom, "its destination's disk has filled up");
     const bool waits = !log_->has_capacity();
     co_await log_->wait_for_capacity();
@@ -185,7 +190,13 @@ class StagingKeeper : public PageKeeper {
         dedup::StagedPages::pack(key_, written.label.fingerprints, written.pages.bytes);
   }
   void keep(WrittenPages& written, std::span<const Location> /*locations*/) override {
+    if (guest_->is_withdrawn) return;
     for (const auto& frame : written.staged) store_.staged().append(log_, frame);
+    for (size_t k = 0; k < written.numbers.size(); ++k) {
+      store_.staged().assign(*guest_, written.numbers[k],
+                             fingerprinter_(written.pages.hashes[k].digest),
+                             written.label.fingerprints[k]);
+    }
   }
   void note_zero(PageNumber /*page*/) override {}
 
@@ -194,6 +205,8 @@ class StagingKeeper : public PageKeeper {
 
  private:
   dedup::LocalPageStore& store_;
+  const std::shared_ptr<dedup::StagedGuest> guest_;
+  const page::Fingerprinter fingerprinter_;
   const std::shared_ptr<vault::Log> log_;
   const vault::LogKey key_ = log_->key();
 };
@@ -203,7 +216,7 @@ class StagingKeeper : public PageKeeper {
 std::unique_ptr<PageKeeper> make_keeper(Keeping keeping, dedup::DedupSession& session,
                                         const PageSink& sink) {
   if (keeping == Keeping::kImage) return std::make_unique<ImageKeeper>(session, sink);
-  if (keeping == Keeping::kStaged) return std::make_unique<StagingKeeper>(session);
+  if (keeping == Keeping::kStaged) return std::make_unique<StagingKeeper>(session, sink);
   return std::make_unique<CacheKeeper>(session, sink);
 }
 

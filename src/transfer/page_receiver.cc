@@ -17,6 +17,15 @@ PageReceiver::PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSin
                    .label = std::move(label)},
       open_pages_(sink.table().size()) {}
 
+void PageReceiver::use_staged_versions_of(const std::string& guest) {
+  proto::StagedOwner owner;
+  owner.set_guest(guest);
+  owner.set_source(destination_.source->peer().name);
+  owner.set_dedup_domain(std::string(destination_.sink.isolated_tenant()));
+  destination_.staged_layout =
+      destination_.session->store().staged().find_layout(owner, open_pages_.size());
+}
+
 Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   if (destination_.stopped || broken_) throw Error(Error::kConflict, "the move is over");
   const auto named = read_runs(offer.pages(), open_pages_.size(), kMaxPagesInOffer);

@@ -20,11 +20,7 @@ class PageReceiver {
   void pull_with(Puller puller) { destination_.puller = std::move(puller); }
 
   // Lets pages come as deltas against what this host has staged of that guest.
-  void use_staged_versions_of(const std::string& guest) {
-    destination_.staged_layout = destination_.session->store().staged().find_layout(
-        {destination_.source->peer().name, guest,
-         std::string(destination_.sink.isolated_tenant())});
-  }
+  void use_staged_versions_of(const std::string& guest);
 
   // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.
   Task<proto::Accepted> accept(const proto::Offer& offer);

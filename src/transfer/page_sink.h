@@ -2,6 +2,10 @@
 
 #include "dedup/resident_memory.h"
 
+namespace gangway::dedup {
+class StagedGuest;
+}
+
 namespace gangway::transfer {
 
 // The memory that a PageReceiver fills. It starts as all zeros. Every call takes a batch, so the
@@ -33,6 +37,8 @@ class PageSink {
 
   // The same memory as a place from which other transfers may copy. Null if it cannot be read.
   virtual std::shared_ptr<dedup::ResidentMemory> as_resident() const = 0;
+  // Whose pages these are, if they are only being staged.
+  virtual std::shared_ptr<dedup::StagedGuest> as_staged() const { return nullptr; }
 };
 
 }  // namespace gangway::transfer

@@ -45,7 +45,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
   size_t queued_bytes() const { return queued_bytes_; }
-  uint64_t file_bytes() const;
+  uint64_t file_bytes() const;  // without its holes
+  size_t frames_lost() const { return lost_.size(); }
   void check_writable() const;  // throws as wait_for_capacity() does
   bool is_refusing() const { return failure_ || sync_failure_; }  // for one of those reasons
   bool is_removed() const { return removed_; }
@@ -91,6 +92,7 @@ class Log : public std::enable_shared_from_this<Log> {
   // disk has refused. A crash can leave their work unfinished, but does no other harm.
   Task<> keep_only(std::set<Extent> needed);
   Task<> remove();
+  Task<> discard(std::vector<Extent> frames);  // that have been synced, while the log still grows
 
  private:
   using Mode = LogFile::Mode;
@@ -124,6 +126,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
   std::deque<Write> queue_;
   size_t queued_bytes_ = 0;
+  uint64_t discarded_bytes_ = 0;
   uint64_t frames_put_ = 0;
   uint64_t frames_awaited_ = 0;
   uint64_t frames_of_recovery_ = 0;

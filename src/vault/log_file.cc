@@ -98,6 +98,18 @@ void LogFile::sync() {
   has_synced_ = true;
 }
 
+bool LogFile::try_punch(uint64_t offset, uint64_t size) const {
+  constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  return fallocate(file_.descriptor(), kPunch, offset, size) == 0;
+}
+
+void LogFile::punch(std::span<const Extent> frames) const {
+  for (const Extent frame : frames) {
+    if (!try_punch(frame.offset(), frame.size()))
+      throw system_error("punching a hole in " + path_.string());
+  }
+}
+
 void LogFile::punch_all_but(const std::set<Extent>& needed) const {
   std::vector<std::pair<uint64_t, uint64_t>> gaps;
   uint64_t kept_to = 0;
@@ -111,8 +123,7 @@ void LogFile::punch_all_but(const std::set<Extent>& needed) const {
   }
   std::optional<Error> failure;
   for (const auto& [offset, size] : gaps) {
-    constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    if (fallocate(file_.descriptor(), kPunch, offset, size) != 0 && errno != EOPNOTSUPP) {
+    if (!try_punch(offset, size) && errno != EOPNOTSUPP) {
       failure = system_error("punching a hole in " + path_.string());
     }
   }

@@ -43,8 +43,10 @@ class LogFile {
   void write(std::span<const Piece> pieces);  // in the order of their extents
   void sync();
   void punch_all_but(const std::set<Extent>& needed) const;
+  void punch(std::span<const Extent> frames) const;  // throws if the file system has no holes
 
  private:
+  bool try_punch(uint64_t offset, uint64_t size) const;
   void write_run(std::span<const Piece> pieces);  // which lie end to end
 
   const Path path_;

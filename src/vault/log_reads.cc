@@ -32,10 +32,4 @@ Task<std::vector<Buffer>> Log::read_many(std::vector<Extent> extents, Priority p
   co_return co_await disk_->get(Disk::kRead, work, priority);
 }
 
-uint64_t Log::file_bytes() const {
-  std::error_code failure;
-  const uint64_t size = std::filesystem::file_size(path_, failure);
-  return failure ? 0 : size;
-}
-
 }  // namespace gangway::vault

@@ -1,6 +1,7 @@
 #include "support/simulated_racks.h"
 
 #include "ledger/rules/proofs.h"
+#include "proto/staging.pb.h"
 
 namespace gangway {
 namespace {
@@ -82,6 +83,23 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
   network.router().on<proto::Survey>(
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);
+      });
+  network.router().on<proto::ReviewStaged>(
+      net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::StagedInRack> {
+        const proto::Staging& staging = ledger_.drains.find(request.gang())->staging();
+        proto::StagedInRack reply;
+        for (const std::string& host : request.hosts()) {
+          proto::StagedOnHost& list = *reply.add_answers();
+          list.set_host(host);
+          for (const proto::StagedGuest& guest : staging.guests()) {
+            if (!staged_on.contains({guest.guest(), host})) continue;
+            proto::StagedOnHost::Guest& held = *list.add_guests();
+            held.mutable_owner()->set_guest(guest.guest());
+            held.mutable_owner()->set_source(guest.source());
+            held.set_is_whole(true);
+          }
+        }
+        co_return reply;
       });
   network.router().on<proto::AskLastWork>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LastWork> {

@@ -10,10 +10,10 @@ namespace {
 // Stands for a guest's memory, of which it keeps only the hashes.
 class HashSink : public transfer::PageSink {
  public:
-  HashSink(dedup::DedupSession& session, std::string isolated_tenant, size_t pages)
-      : session_(session), isolated_tenant_(std::move(isolated_tenant)), table_(pages) {}
+  HashSink(dedup::DedupSession& session, std::shared_ptr<dedup::StagedGuest> guest)
+      : session_(session), guest_(std::move(guest)), table_(guest_->layout()->size()) {}
 
-  std::string_view isolated_tenant() const override { return isolated_tenant_; }
+  std::string_view isolated_tenant() const override { return guest_->owner().dedup_domain(); }
   const page::DigestTable& table() const override { return table_; }
   void write(std::span<const PageNumber> pages, Bytes /*bytes*/,
              std::span<const page::Hashes> hashes) override {
@@ -23,9 +23,10 @@ class HashSink : public transfer::PageSink {
     std::ranges::fill(into.first(pages.size() * kPageSize), 0);
   }
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override { return nullptr; }
+  std::shared_ptr<dedup::StagedGuest> as_staged() const override { return guest_; }
 
   Task<Reader> reader_of(std::span<const PageNumber> bases) const override {
-    const page::Fingerprinter fingerprinter = session_.fingerprinter(isolated_tenant_, 0);
+    const page::Fingerprinter fingerprinter = session_.fingerprinter(isolated_tenant(), 0);
     std::vector<page::Fingerprint> fingerprints;
     for (const PageNumber base : bases) fingerprints.push_back(fingerprinter(table_.digest(base)));
     dedup::IndexList all(bases.size());
@@ -48,9 +49,18 @@ class HashSink : public transfer::PageSink {
 
  private:
   dedup::DedupSession& session_;
-  const std::string isolated_tenant_;
+  const std::shared_ptr<dedup::StagedGuest> guest_;
   page::DigestTable table_;
 };
+
+proto::StagedOwner owner_of(const proto::StagedGuest& guest) {
+  proto::StagedOwner owner;
+  owner.set_guest(guest.guest());
+  owner.set_source(guest.source());
+  owner.set_dedup_domain(guest.dedup_domain());
+  owner.set_uuid(guest.uuid());
+  return owner;
+}
 
 }  // namespace
 
@@ -59,9 +69,9 @@ DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
                                  size_t pages, net::ConnectionPtr source)
     : disk_(disk),
       log_(session->staging_log()),
-      layout_(session->store().staged().layout(
-          {guest.source(), guest.guest(), guest.dedup_domain()}, pages)),
-      sink_(std::make_unique<HashSink>(*session, guest.dedup_domain(), pages)),
+      staged_(session->store().staged()),
+      guest_(staged_.guest(owner_of(guest), pages)),
+      sink_(std::make_unique<HashSink>(*session, guest_)),
       receiver_(session, *sink_, transfer::Keeping::kStaged, std::move(source),
                 "guest=" + guest.guest()) {}
 
@@ -69,13 +79,13 @@ Task<proto::Accepted> DestinationPass::accept(const proto::Offer& offer) {
   const auto pages =
       transfer::read_runs(offer.pages(), sink_->table().size(), transfer::kMaxPagesInOffer);
   const auto room = co_await disk_.reserve(pages.size() * kPageSize);
-  proto::Accepted accepted = co_await receiver_.accept(offer);
-  const auto fingerprinter = receiver_.session()->fingerprinter(sink_->isolated_tenant(), 0);
-  for (const PageNumber page : pages) {
-    const page::Digest& digest = sink_->table().digest(page);
-    if (!digest.is_zero()) (*layout_)[page] = fingerprinter(digest);
-  }
-  co_return accepted;
+  staged_.introduce(log_, *guest_);
+  co_return co_await receiver_.accept(offer);
+}
+
+Task<> DestinationPass::finish() {
+  co_await sync();
+  guest_->losses_seen = losses_at_start_;
 }
 
 }  // namespace gangway::agent

@@ -14,13 +14,16 @@ class DestinationPass {
 
   // Throws Error::kNoRoom if its pages may not fit.
   Task<proto::Accepted> accept(const proto::Offer& offer);
-  Task<> sync() { return log_->sync(); }
+  Task<> sync() { return staged_.sync(log_, *guest_); }
+  Task<> finish();  // as sync(), once every page has been offered
   void stop() { receiver_.stop(); }
 
  private:
   dedup::StagingDisk& disk_;
   const std::shared_ptr<vault::Log> log_;
-  const std::shared_ptr<dedup::StagedPages::Layout> layout_;
+  dedup::StagedPages& staged_;
+  const uint64_t losses_at_start_ = staged_.losses();
+  const std::shared_ptr<dedup::StagedGuest> guest_;
   const std::unique_ptr<transfer::PageSink> sink_;
   transfer::PageReceiver receiver_;
 };

@@ -88,7 +88,7 @@ Task<> SourcePass::connect(const proto::StagingAccess& access, std::unique_ptr<S
   source_ = source.get();
   sender_ = std::make_shared<transfer::PageSender>(
       std::move(source), access.gang(), access.ticket_key(), host_.member, connection_,
-      host_.sent_log.open_move(order_), host_.sender_context);
+      host_.sent_log.open_move(order_, max_log_bytes_), host_.sender_context);
   connection_->state<std::weak_ptr<transfer::PageSender>>() = sender_;
 }
 

@@ -10,7 +10,8 @@ namespace gangway::agent {
 // only.
 class SourcePass {
  public:
-  SourcePass(move::Host& host, proto::MoveOrder order) : host_(host), order_(std::move(order)) {}
+  SourcePass(move::Host& host, proto::MoveOrder order, uint64_t max_log_bytes)
+      : host_(host), order_(std::move(order)), max_log_bytes_(max_log_bytes) {}
 
   // Returns once no page is on its way. `local_guest` is null if the guest does not run here.
   Task<proto::StagePass> run(std::shared_ptr<guest::LocalGuest> local_guest);
@@ -26,6 +27,7 @@ class SourcePass {
 
   move::Host& host_;
   proto::MoveOrder order_;
+  const uint64_t max_log_bytes_;  // for SentLog
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
   std::shared_ptr<transfer::PageSender> sender_;

@@ -26,14 +26,15 @@ Stagings::Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup,
   });
   router.on<proto::SyncStage>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
     const auto pass = transfer::move_of<DestinationPass>(call);
-    co_await pass->sync();
+    co_await pass->finish();
     co_return proto::Done();
   });
 }
 
 Task<proto::MoveEnded> Stagings::send(proto::MoveOrder order, net::ConnectionPtr leader) {
   stop_passes_over(order.guest());
-  const auto pass = std::make_shared<SourcePass>(host_, order);
+  const auto pass =
+      std::make_shared<SourcePass>(host_, order, dedup_.staging_disk().limits().for_transfers());
   const auto entry = passes_.insert(passes_.end(), pass);
   const auto is_same_guest = [&](const auto& other) {
     return other->order().guest() == order.guest();

@@ -20,8 +20,11 @@ async function get(path) {
 }
 
 const isStaging = drain => drain.kind === 'STAGE_PAGES';
+const readyState = ({guests, staged_guests, shortfalls}) =>
+    shortfalls.length ? `${staged_guests}/${guests} staged` : 'staged';
 const stateOf = drain =>
-    isStaging(drain) && drain.staged.ready ? 'staged' : drain.staged?.expired ? 'expired' :
+    isStaging(drain) && drain.staged.ready && drain.state !== 'CANCELLING' ? readyState(drain.staged) :
+    drain.staged?.expired ? 'expired' :
     (drain.state === 'FINISHED' ? drain.result : drain.state).toLowerCase();
 
 function drawHealth(status) {

@@ -77,8 +77,10 @@ Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
                 "{} has not reported the labels of {}; see `gangway vm list`, and try again", host,
                 request.name());
   }
+  if (cluster.records.guest(request.name())->definition().isolated())
+    co_await cluster.term.until([&] { return !reconciler->awaits_staged_holders(); }, kHostTimeout);
   api::VmList list;
-  *list.add_vms() = describe_guest(cluster, *cluster.records.guest(request.name()));
+  *list.add_vms() = describe_guest(cluster, existing(cluster.records, request.name()));
   cluster.term.announce({.actor = actor,
                          .kind = "label",
                          .subject = request.name(),

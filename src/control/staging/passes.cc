@@ -1,6 +1,7 @@
 #include "control/staging/passes.h"
 
 #include "control/staging/record.h"
+#include "ledger/rules/fetches.h"
 
 namespace gangway::control {
 namespace {
@@ -28,6 +29,7 @@ void Passes::add(const proto::DrainRecord& staging, const proto::StagedGuest& gu
   Pass& pass = passes_.emplace_back();
   pass.source_rack = cluster_.records.rack_of(guest.source());
   pass.round = staging.staging().round();
+  pass.dedup_domain = guest.dedup_domain();
   pass.order.set_stage(true);
   pass.order.set_gang(staging.gang().id());
   pass.order.set_guest(guest.guest());
@@ -47,14 +49,18 @@ std::vector<Passes::Ended> Passes::step(const proto::DrainRecord& staging,
   yields_to_.clear();
   passes_.remove_if([&](Pass& pass) {
     const bool is_wanted = is_open && pass.round == staging.staging().round();
+    const proto::GuestRecord* guest = cluster_.records.guest(pass.order.guest());
+    const bool is_relabelled = pass.order.id() != 0 && guest != nullptr &&
+                               ledger::dedup_domain_of(guest->definition()) != pass.dedup_domain;
     std::string drain = drain_that_uses(specs[pass.source_rack]);
     if (drain.empty()) drain = drain_that_uses(specs[pass.order.destination_rack()]);
-    const bool may_run =
-        is_wanted && drain.empty() && staging.state() == proto::DrainRecord::RUNNING;
+    const bool may_run = is_wanted && !is_relabelled && drain.empty() &&
+                         staging.state() == proto::DrainRecord::RUNNING;
     if (!drain.empty()) yields_to_ = drain;
     if (pass.order.id() == 0 && !may_run) return !is_wanted;
     if (!may_run && !pass.withdrawn) pass.withdrawn = now();
-    const std::optional<StagePass> result = result_of(pass);
+    std::optional<StagePass> result = result_of(pass);
+    if (result && is_relabelled) result->set_outcome(StagePass::GONE);
     if (!result) {
       list(pass, staging.cap_bits_per_second(), specs);
       return false;

@@ -37,6 +37,7 @@ class Passes {
   struct Pass {
     proto::MoveOrder order;  // its id is 0 until it is given
     std::string source_rack;
+    std::string dedup_domain;
     uint32_t round = 0;
     std::optional<Time> withdrawn;
   };

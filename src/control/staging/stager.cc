@@ -29,16 +29,15 @@ std::string shortfall_of(const StagePass& pass) {
 }
 
 // This is never stored, since the pages outlast a reboot, and count again after an uncordon.
-void note_pages_out_of_reach(const ClusterView& cluster, DrainRecord& staging) {
+void note_pages_out_of_reach(const ClusterView& cluster, const Holders& holders,
+                             DrainRecord& staging) {
   const StagedRacks racks(cluster.records, staging);
   for (proto::StagedGuest& guest : *staging.mutable_staging()->mutable_guests()) {
     if (!guest.shortfall().empty() || guest.round() != staging.staging().round()) continue;
-    const std::string& host = guest.destination();
-    const bool is_off = cluster.records.cordoned(host) && cluster.racks.unreachable(host);
-    if (racks.can_take(guest) && !is_off) continue;
-    guest.set_shortfall(
-        fmt::format("{} has its pages, but cannot take it now; repeat `gangway stage`",
-                    racks.can_take(guest) ? host : cluster.records.rack_of(host)));
+    const std::string why = racks.can_take(guest) ? holders.why_not_held(guest)
+                                                  : cluster.records.rack_of(guest.destination()) +
+                                                        " has its pages, but cannot take it now";
+    if (!why.empty()) guest.set_shortfall(why + "; repeat `gangway stage`");
   }
 }
 
@@ -72,8 +71,13 @@ void Stager::take_next_step() {
   const bool is_open = cluster_.records.open_stagings().contains(id_);
   const bool is_idle = passes_.empty();
   if (is_open && is_ending()) return start("ending", &Stager::finish);
+  if (current.state() <= DrainRecord::PAUSED && holders_.is_review_due(current.staging()) &&
+      (!std::exchange(has_just_reviewed_, true) || awaits_holders())) {
+    return start("reviewing", &Stager::review);
+  }
+  has_just_reviewed_ = false;  // a host that never answers must leave time for the rest
   if (is_open && is_idle && current.state() == DrainRecord::RUNNING &&
-      !is_ready(current.staging()) && cluster_.is_polled()) {
+      !is_ready(current.staging()) && cluster_.is_polled() && !awaits_holders()) {
     if (planned_round_ != current.staging().round()) return start("planning", &Stager::plan);
     if (!may_do_better_ || plans_ >= kMaxPlans)
       return start("ending a round of", &Stager::end_round);
@@ -85,8 +89,8 @@ void Stager::take_next_step() {
 }
 
 bool Stager::is_over() const {
-  return !cluster_.records.open_stagings().contains(id_) && passes_.empty() &&
-         news_ == stored_news_;
+  return !cluster_.records.open_stagings().contains(id_) &&
+         !cluster_.records.open_drains().contains(id_) && passes_.empty() && news_ == stored_news_;
 }
 
 // A round that is at work is let end, however short a time the staging is to be kept.
@@ -104,6 +108,7 @@ bool Stager::is_ending() const {
 void Stager::note(const Passes::Ended& ended) {
   const StagePass& pass = ended.pass;
   ++news_;
+  holders_.note_pass_to(ledger::staged_guest(record().staging(), ended.guest).destination());
   last_result_ = now();
   add_counts(pages_, pass.pages());
   saw_failure_ |= pass.outcome() == StagePass::FAILED || pass.saw_failure() ||
@@ -193,7 +198,9 @@ Task<> Stager::end_round() {
   return store([this](DrainRecord& next) -> std::string {
     proto::Staging& staging = *next.mutable_staging();
     if (!is_staging(next) || staging.round() != planned_round_ || is_ready(staging)) return {};
-    const api::Staged staged = summarise_staging(cluster_.records, next);
+    DrainRecord seen = next;
+    note_pages_out_of_reach(cluster_, holders_, seen);
+    const api::Staged staged = summarise_staging(cluster_.records, seen);
     staging.set_seconds(staged.seconds());
     staging.set_ended_round(staging.round());
     staging.set_round_ended_unix_ms(unix_ms());
@@ -238,7 +245,7 @@ Task<> Stager::finish() {
 api::Drain Stager::progress() const {
   DrainRecord current = record();
   add_news(*current.mutable_staging());
-  note_pages_out_of_reach(cluster_, current);
+  note_pages_out_of_reach(cluster_, holders_, current);
   api::Drain progress = summarise(cluster_.records, current);
   progress.mutable_staged()->set_staging_guests(passes_.running());
   for (const std::string& host : cluster_.records.hosts_in(as_drain(std::move(current)))) {

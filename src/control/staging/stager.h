@@ -2,13 +2,15 @@
 
 #include "control/drain/forecast.h"
 #include "control/drain/plan.h"
+#include "control/staging/holders.h"
 #include "control/staging/passes.h"
 
 namespace gangway::control {
 
 // Carries out one staging: it plans each round as a dry run does, has the passes made, stores their
 // results, and ends the staging when that is cancelled or expires. If a drain adopts the staging,
-// it only sees the last passes out. journal/staging-control.md has the reasons. Loop only.
+// it only sees the last passes out, and follows the holders. journal/staging-control.md has the
+// reasons. Loop only.
 class Stager : public std::enable_shared_from_this<Stager> {
  public:
   Stager(ClusterView& cluster, std::string id, std::function<OtherDrains()> others)
@@ -16,6 +18,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
 
   void step(std::map<std::string, RackSpec>& specs);  // after the drains have added theirs
   bool is_over() const;
+  bool awaits_holders() const { return holders_.is_awaited(record().staging()); }
 
   api::Drain progress() const;
   // Adds what is not stored yet, and the failures since it began, for a drain that adopts it.
@@ -36,6 +39,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
   Task<> store(std::function<std::string(proto::DrainRecord&)> change);
   Task<> plan();
   Task<> store_news();
+  Task<> review() { return holders_.review(record()); }
   Task<> end_round();
   Task<> finish();
 
@@ -44,10 +48,12 @@ class Stager : public std::enable_shared_from_this<Stager> {
   const std::function<OtherDrains()> others_;
   const Time began_ = now();
   Passes passes_{cluster_};
+  Holders holders_{cluster_};
   SoleTask task_;  // all of the above, so that no two write at once
   uint32_t planned_round_ = 0;
   int plans_ = 0;               // of that round
   bool may_do_better_ = false;  // with another plan
+  bool has_just_reviewed_ = false;
   Time last_result_;
   Time stored_ = now();
 

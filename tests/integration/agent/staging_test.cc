@@ -84,6 +84,72 @@ TEST_F(Staging, SharesNothingOfAnIsolatedTenant) {
   EXPECT_EQ(move(cluster_.boot("a1", kContent, "bank"), "b2").pages().crossed(), 0);
 }
 
+// Each of the bank's frames has pages of both guests, so none can simply be dropped.
+TEST_F(Staging, ErasesThePagesThatOnlyAWithdrawnGuestHas) {
+  std::string mixed;
+  for (size_t i = 0; i < kPages; ++i) mixed += pages_from(1 + i, 1) + pages_from(1000 + i, 1);
+  ScriptedGuest& bank = cluster_.boot("a1", mixed);
+  ScriptedGuest& neighbour = cluster_.boot("a1", kContent);
+  stage(bank, "b1");
+  stage(neighbour, "b1");
+  const proto::StagedOnHost left = cluster_.review_staged("b1", &bank);
+  ASSERT_EQ(left.guests_size(), 1);
+  EXPECT_EQ(left.guests(0).owner().guest(), neighbour.name);
+  EXPECT_TRUE(left.guests(0).is_whole());
+  const size_t half = kPages / 2;
+  EXPECT_EQ(move(cluster_.boot("a1", pages_from(1000, half)), "b1").pages().crossed(), half);
+  EXPECT_EQ(move(cluster_.boot("a1", pages_from(1000 + half, half)), "b2").pages().crossed(), half);
+  const proto::MoveStats stats = move(neighbour, "b1");
+  EXPECT_EQ(stats.pages().crossed(), 0);
+  EXPECT_FALSE(stats.saw_failure());
+}
+
+TEST_F(Staging, ListsAGuestAsLostOnceItsLogHasGone) {
+  stage(cluster_.boot("a1", kContent), "b1");
+  EXPECT_TRUE(cluster_.review_staged("b1").guests().at(0).is_whole());
+  for (const Path& log : cluster_.logs_on("b1")) remove(log);
+  EXPECT_FALSE(cluster_.review_staged("b1").guests().at(0).is_whole());
+}
+
+// Each limit holds about three rounds. The last round brings the first one's pages back.
+class StagingWithLittleRoom : public Staging {
+ protected:
+  void repeat() {
+    for (const auto* host : {"c1", "c2"}) cluster_.start_host(host);
+    cluster_.await_hosts();
+    ScriptedGuest& guest = cluster_.boot("a1", kContent);
+    stage(guest, "c1");
+    for (const int first : {1000, 2000, 3000, 4000, 1}) {
+      guest.on("a1").write(0, pages_from(first, kPages));
+      EXPECT_EQ(stage(guest, "c1").pages().crossed(), kPages);
+    }
+    EXPECT_TRUE(cluster_.review_staged("c1").guests().at(0).is_whole());
+    EXPECT_EQ(move(guest, "c1").pages().crossed(), 0);
+    cluster_.ledger.hosts.erase("a1");  // so the count has only the rack's own records
+    EXPECT_EQ(cluster_.resends('c'), kPages);
+  }
+};
+
+TEST_F(StagingWithLittleRoom, OnDiskGivesUpOutdatedPages) {
+  cluster_.max_staged_bytes = 4 * kMiB;
+  repeat();
+}
+
+TEST_F(StagingWithLittleRoom, InMemoryGivesUpOutdatedPages) {
+  cluster_.max_staging_memory = 48 * kKiB;
+  repeat();
+}
+
+TEST_F(StagingWithLittleRoom, StopsOnceItsMemoryHoldsOnlyCurrentPages) {
+  cluster_.max_staging_memory = 48 * kKiB;
+  cluster_.start_host("b4");
+  cluster_.await_hosts();
+  cluster_.stage(cluster_.boot("a1", pages_from(1000, 3 * kPages)), "b4");
+  const StagePass pass = cluster_.stage(cluster_.boot("a1", kContent), "b4");
+  EXPECT_EQ(pass.outcome(), StagePass::NO_DISK);
+  EXPECT_THAT(pass.reason(), HasSubstr("daemon_memory"));
+}
+
 // The guest's last pages are nearly its first ones. The cap keeps the offers short.
 TEST_F(Staging, CompressesAgainstPagesThatItHasStaged) {
   cluster_.cap_bits_per_second = 40'000'000;

@@ -294,6 +294,17 @@ TEST_F(StagingTest, ADrainStopsThePassesThatItAdoptsAndCountsTheirBytes) {
   });
 }
 
+TEST_F(StagingTest, AGuestIsNotStagedOnceItsHostHasLostItsPages) {
+  test([&]() -> Task<> {
+    const api::Drain staging = co_await stage(staging_of("r1", "r2"));
+    const auto [name, host] = racks_->staged_on.extract(racks_->staged_on.begin()).value();
+    co_await restart_daemon(host);
+    co_await eventually([&] { return progress(staging).staged().staged_guests() == 11; });
+    EXPECT_EQ(progress(staging).staged().shortfalls().at(0).guest(), name);
+    EXPECT_EQ((co_await stage(staging_of("r1"))).staged().staged_guests(), 12);
+  });
+}
+
 TEST_F(StagingTest, AFailedPassIsRepeatedAndAFullDiskIsReported) {
   test([&]() -> Task<> {
     racks_->next_passes = {{"r1-h01-g01", {StagePass::FAILED}},

@@ -1,0 +1,48 @@
+#include "dedup/staged_guest.h"
+
+namespace gangway::dedup {
+
+constexpr size_t kPagesInNote = 32768;  // 256 KiB of fingerprints
+
+StagedGuest::StagedGuest(proto::StagedOwner owner, size_t pages)
+    : owner_(std::move(owner)),
+      layout_(std::make_shared<Layout>(pages)),
+      notes_(pages / kPagesInNote + 1) {}
+
+page::Fingerprint StagedGuest::stored_as(PageNumber page) const {
+  const auto other = collided_.find(page);
+  return other != collided_.end() ? other->second : (*layout_)[page];
+}
+
+bool StagedGuest::set(PageNumber page, page::Fingerprint fingerprint, page::Fingerprint stored) {
+  const page::Fingerprint earlier = stored_as(page);
+  if (earlier == stored) return false;
+  (*layout_)[page] = fingerprint;
+  collided_.erase(page);
+  if (stored != fingerprint) collided_[page] = stored;
+  notes_[page / kPagesInNote].has_changed = true;
+  return earlier != 0;
+}
+
+proto::StagedNote StagedGuest::write_note(size_t part) const {
+  proto::StagedNote note;
+  *note.mutable_owner() = owner_;
+  note.set_pages(layout_->size());
+  note.set_part(part);
+  note.set_version(notes_[part].version + 1);
+  const size_t first = part * kPagesInNote;
+  const size_t end = std::min(first + kPagesInNote, layout_->size());
+  note.mutable_fingerprints()->Assign(layout_->begin() + first, layout_->begin() + end);
+  note.mutable_collided()->insert(collided_.lower_bound(first), collided_.lower_bound(end));
+  return note;
+}
+
+void StagedGuest::read_note(const proto::StagedNote& note) {
+  const size_t first = note.part() * kPagesInNote;
+  const size_t count = std::min<size_t>(note.fingerprints_size(), layout_->size() - first);
+  std::copy_n(note.fingerprints().begin(), count, layout_->begin() + first);
+  collided_.erase(collided_.lower_bound(first), collided_.lower_bound(first + count));
+  collided_.insert(note.collided().begin(), note.collided().end());
+}
+
+}  // namespace gangway::dedup

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "proto/staging.pb.h"
+#include "vault/log.h"
+
+namespace gangway::dedup {
+
+// Lists which of a host's staged pages are one guest's. The list is stored in notes beside those
+// pages, so that it outlasts the daemon. StagedPages owns it, and does all I/O. Loop only.
+class StagedGuest {
+ public:
+  using Layout = std::vector<page::Fingerprint>;  // by page; 0 for one that is not staged
+  struct Note {
+    std::shared_ptr<vault::Log> log;  // null until it has been written
+    vault::Extent extent;
+    uint64_t version = 0;
+    bool has_changed = false;
+
+    bool is_stored() const { return log && !log->is_removed(); }
+  };
+
+  StagedGuest(proto::StagedOwner owner, size_t pages);
+
+  const proto::StagedOwner& owner() const { return owner_; }
+  std::shared_ptr<const Layout> layout() const { return layout_; }
+  // A page is stored under another fingerprint than its layout's only after a collision.
+  page::Fingerprint stored_as(PageNumber page) const;
+  // Returns whether that has outdated an earlier version of the page.
+  bool set(PageNumber page, page::Fingerprint fingerprint, page::Fingerprint stored);
+
+  std::span<Note> notes() { return notes_; }
+  proto::StagedNote write_note(size_t part) const;
+  void read_note(const proto::StagedNote& note);  // whose `part` is one of notes()
+
+  uint64_t losses_seen = 0;  // StagedPages::losses() when its last whole pass began
+  bool is_obsolete = false;  // these two as in proto::ReviewStaged
+  bool is_withdrawn = false;
+
+ private:
+  const proto::StagedOwner owner_;
+  const std::shared_ptr<Layout> layout_;
+  std::map<PageNumber, page::Fingerprint> collided_;
+  std::vector<Note> notes_;
+};
+
+}  // namespace gangway::dedup

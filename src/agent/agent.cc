@@ -11,6 +11,8 @@
 #include "agent/standstills.h"
 #include "agent/survey.h"
 #include "agent/unmanaged_libvirt.h"
+#include "base/lists.h"
+#include "ledger/rules/domains.h"
 #include "replication/service.h"
 
 namespace gangway::agent {
@@ -148,7 +150,7 @@ void Agent::route(net::Router& router) {
   }
   router.on<proto::AskLastWorkOnHost>(
       Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::LastWork> {
-        proto::LastWork work = last_work();
+        proto::LastWork work = last_work(request);
         if (request.list_logs()) dedup_.list_logs(work);
         if (!request.list_running()) co_return work;
         list_running(guests_, *work.add_running());
@@ -175,10 +177,19 @@ void Agent::route(net::Router& router) {
 }
 
 // Only work that a move or an image can run out of counts: not scrubbing, hashing or failed tries.
-proto::LastWork Agent::last_work() const {
+proto::LastWork Agent::last_work(const proto::AskLastWorkOnHost& request) const {
   Time latest = vault_reconciler_.worked_at();
-  for (const auto& log : vault_.logs()) latest = std::max(latest, log->written_at());
-  for (const auto& local_guest : guests_.all()) latest = std::max(latest, local_guest->swept_at());
+  for (const auto& log : vault_.logs()) {
+    if (!request.has_only() || has(request.only().gangs(), log->gang()))
+      latest = std::max(latest, log->written_at());
+  }
+  for (const auto& local_guest : guests_.all()) {
+    const auto is_its = [&](const std::string& name) {
+      return ledger::answers_to(local_guest->definition(), name);
+    };
+    if (!request.has_only() || std::ranges::any_of(request.only().guests(), is_its))
+      latest = std::max(latest, local_guest->swept_at());
+  }
   proto::LastWork work;
   if (latest != Time() && now() < latest + 1h) work.set_ms_ago((now() - latest) / 1ms);
   return work;

@@ -51,7 +51,7 @@ class Agent {
  private:
   std::unique_ptr<Domains> open_domains();
   void route(net::Router& router);
-  proto::LastWork last_work() const;
+  proto::LastWork last_work(const proto::AskLastWorkOnHost& request) const;
   Task<> follow_cpu_limit();
 
   const Settings settings_;

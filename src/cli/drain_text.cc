@@ -189,6 +189,10 @@ std::string state_of(const api::Drain& drain) {
                                    : DrainRecord::State_Name(drain.state()));
 }
 
+std::string count_resent(const api::Drain& drain) {
+  return (drain.uncounted_racks().empty() ? "" : "at least ") + counted(drain.resent(), "page");
+}
+
 std::string describe_resends(const api::Drain& drain) {
   std::string text;
   for (const auto& [cause, pages] : drain.resent_by_cause()) {
@@ -317,9 +321,9 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("{} went on from a slow host to another of its rack.\n",
                         counted(moves.redirected(), "move"));
   }
-  text += fmt::format("{}, {} resent, {} restored, {} rebooted.\n",
-                      counted(moves.aborted(), "abort"), counted(drain.resent(), "page"),
-                      counted(moves.restored(), "guest"), moves.rebooted());
+  text +=
+      fmt::format("{}, {} resent, {} restored, {} rebooted.\n", counted(moves.aborted(), "abort"),
+                  count_resent(drain), counted(moves.restored(), "guest"), moves.rebooted());
   text += describe_resends(drain);
   const auto also = [&](uint64_t pages, std::string_view how) {
     if (pages > 0) text += fmt::format("  {} {}\n", counted(pages, "page"), how);

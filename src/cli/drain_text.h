@@ -17,6 +17,7 @@ std::string headline(const api::Drain& drain);          // what it empties, and 
 std::string progress_line(const api::Drain& drain);     // for a pipe
 std::string progress_screen(const api::Drain& drain);   // for a terminal
 std::string describe_outcome(const api::Drain& drain);  // ends with whether to switch off
+std::string count_resent(const api::Drain& drain);      // "5 pages", or "at least 5 pages"
 std::string describe_resends(const api::Drain& drain);  // their causes, and any doubt of the count
 std::string describe_report(const api::Report& report);
 std::string describe_drains(const api::DrainList& list);

@@ -20,8 +20,8 @@ std::string describe_staging(const api::Drain& staging) {
   if (staging.state() == proto::DrainRecord::FINISHED) {
     return fmt::format(
         "Staging {} {}, and its pages are erased. It moved no guest, and resent {}.\n{}{}",
-        staging.id(), staged.expired() ? "has expired" : "was cancelled",
-        counted(staging.resent(), "page"), describe_resends(staging), describe_lost(staged));
+        staging.id(), staged.expired() ? "has expired" : "was cancelled", count_resent(staging),
+        describe_resends(staging), describe_lost(staged));
   }
   std::string text = fmt::format(
       "\nStaged {} of {} in {}: {} of memory, for which {} crossed the core.\n",

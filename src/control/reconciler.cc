@@ -1,6 +1,7 @@
 #include "control/reconciler.h"
 
 #include "control/controllers/notices.h"
+#include "control/controllers/outgrown_caps.h"
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
@@ -178,13 +179,29 @@ void Reconciler::sync_racks() {
     reserves_made_ = now();
   }
   const Reserves& reserves = *reserves_;
+  Records::Counts receivers;
+  for (const auto& [rack, spec] : specs) {
+    for (const std::string& sender : spec.senders) ++receivers[sender];
+  }
+  const auto is_running = [&](const proto::Gang& gang) {
+    return value_at(cluster.ledger.drains.all(), gang.id()).record.state() ==
+           proto::DrainRecord::RUNNING;
+  };
   cluster.moves_a_second = std::numeric_limits<double>::infinity();
   for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
     auto asked = specs.extract(rack);
     RackSpec spec = asked ? std::move(asked.mapped()) : RackSpec();
     spec.cap =
         cluster.records.cap_within(rack, spec.cap > 0 ? spec.cap : cluster.settings.default_cap);
-    spec.reserve = reserves.of(rack, spec.cap);
+    spec.reserve = reserves.of(rack, spec.cap) +
+                   Reserves::for_leaders(spec.senders.size() + value_at(receivers, rack), spec.cap);
+    if (reserves.is_outgrown(rack, spec.cap) && pausing_.is_due() &&
+        std::ranges::any_of(spec.gangs, is_running)) {
+      const auto pause = [this, rack, gangs = spec.gangs] {
+        return pause_outgrown(cluster, rack, gangs);
+      };
+      cluster.term.start("pausing the drains of " + rack, pausing_.run(kReservesLast, pause));
+    }
     cluster.moves_a_second =
         std::min(cluster.moves_a_second, reserves.moves_a_second(rack, spec.cap));
     cluster.racks.set_spec(rack, std::move(spec));

@@ -10,6 +10,7 @@
 #include "ledger/server/ledger.h"
 #include "proto/roll.pb.h"
 #include "proto/roster.pb.h"
+#include "proto/stalls.pb.h"
 #include "proto/upgrade.pb.h"
 
 namespace gangway::control {
@@ -46,6 +47,7 @@ class Records {
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
   ledger::Table<api::Roll> rolls{ledger.cache, "rolls"};
   ledger::Table<proto::Roster> rosters{ledger.cache, "rosters"};
+  ledger::Table<proto::StallRecord> stalls{ledger.cache, "stalls"};  // by drain
   // These two are empty after the upgrade: see old_domains.h.
   ledger::Table<proto::OldMark> old_leftovers{ledger.cache, "leftovers"};
   ledger::Table<proto::OldMark> old_take_ups{ledger.cache, "take-ups"};

@@ -53,12 +53,20 @@ uint64_t Reserves::needed(const std::string& rack, uint64_t cap) const {
                                         kControlHostLag * cap / 8);
 }
 
-// A store may outgrow the cap of a drain that is under way, and that drain must still end. The
+// A store may outgrow the cap of a drain that is under way, whose open moves must still end. The
 // control hosts' traffic is charged, so there must be something to charge it to.
 uint64_t Reserves::of(const std::string& rack, uint64_t cap) const {
   const uint64_t charged = value_at(control_hosts_, rack) * kLeastForControlHost;
   const uint64_t left = std::min(ledger::kLeastGranted + charged, cap / 8 / 2);
   return charged == 0 ? needed(rack, cap) : std::min(needed(rack, cap), cap / 8 - left);
+}
+
+uint64_t Reserves::for_leaders(size_t others, uint64_t cap) {
+  return std::min(others * ledger::kHandshakeBytes, cap / 8 / 4);
+}
+
+bool Reserves::is_outgrown(const std::string& rack, uint64_t cap) const {
+  return of(rack, cap) < needed(rack, cap);
 }
 
 // Half of any cap that is accepted can be granted.

@@ -13,6 +13,9 @@ class Reserves {
   explicit Reserves(const Records& records);
 
   uint64_t of(const std::string& rack, uint64_t cap) const;  // in bytes a second
+  // What it needs besides, for its leader to meet so many others at once, as a new one does.
+  static uint64_t for_leaders(size_t others, uint64_t cap);
+  bool is_outgrown(const std::string& rack, uint64_t cap) const;  // so of() is less than it needs
   uint64_t lowest_cap(const std::string& rack) const;
   // These throw Error::kInvalid, and name the lowest cap that can be kept.
   void check(const std::string& rack, uint64_t cap) const;

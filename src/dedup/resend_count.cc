@@ -14,7 +14,7 @@ namespace {
 using Frame = proto::CoreTransfers::Frame;
 using FrameIds = absl::flat_hash_set<uint64_t>;
 
-constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
+constexpr size_t kSourcesAtOnce = 4;
 // From one source: enough for the fingerprints of some 50 GiB of pages that the rack has forgotten.
 constexpr size_t kMaxMerged = 128 * kMiB;
 constexpr size_t kMinCostOfReply = 16 * kKiB;
@@ -104,7 +104,8 @@ Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peer
       const Semaphore::Permit permit = co_await asking.acquire();
       net::ConnectionPtr connection;
       try {
-        connection = co_await member.network().dial(source.name(), source.address());
+        connection =
+            co_await rack::Pacer::dial(member, source.rack(), source.name(), source.address());
         rack::Pacer::attach(member, *connection);
         co_await merge_source_log(*connection, request.gang(), known, record, result);
         result.add_answered_sources(source.name());

@@ -44,6 +44,13 @@ Task<net::ConnectionPtr> Pacer::dial(Member& member, std::string rack, std::stri
   co_return connection;
 }
 
+Task<net::ConnectionPtr> Pacer::dial(Member& member, std::string rack, std::string name,
+                                     std::string address) {
+  const Time deadline = now() + net::grant_lifetime(member.network().failure_timeout());
+  return dial(member, std::move(rack), std::move(name), std::move(address),
+              [deadline] { return now() < deadline; });
+}
+
 Task<> Pacer::prepay(size_t bytes, Time deadline) {
   if (to_rack_ == member_.network().identity().rack) co_return;
   ask_ahead(bytes, /*is_awaited=*/false);

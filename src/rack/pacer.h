@@ -17,6 +17,9 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   // As Network::dial(), but a handshake with another rack waits for a grant while it is wanted.
   static Task<net::ConnectionPtr> dial(Member& member, std::string rack, std::string name,
                                        std::string address, std::function<bool()> is_wanted);
+  // The same, for a caller that has other hosts to try. It outwaits only a change of leader.
+  static Task<net::ConnectionPtr> dial(Member& member, std::string rack, std::string name,
+                                       std::string address);
 
   Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
   void set_urgency(proto::AskGrant::Urgency urgency);

@@ -37,6 +37,7 @@ Task<proto::LastWork> relay_last_work(proto::AskLastWork request, Hosts hosts,
   proto::AskLastWorkOnHost question;
   question.set_list_logs(request.list_logs());
   question.set_list_running(request.list_running());
+  if (request.has_only()) *question.mutable_only() = request.only();
   proto::LastWork latest;
   const auto take = [&](const std::string& host, const proto::LastWork& own) {
     if (own.ByteSizeLong() > kMaxLastWorkBytes) return;

@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "ledger/rules/reserve.h"
+#include "net/silence.h"
 
 namespace gangway::rack {
 namespace {
@@ -307,7 +308,13 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
     host_shares_.note_release(asker.peer().name, HostShares::kPages, report.delivered());
   if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
   if (report.sender_is_lost()) {
-    budgets_[direction].write_off(report.delivered(), now() + grant_lifetime_, rack_of(asker));
+    // A frozen daemon closes no connection when a grant expires. Only the receiver then does.
+    const bool may_be_frozen =
+        report.sender_is_silent() && (direction == kOut || !strangers_.contains(rack_of(asker)));
+    const Duration longer =
+        may_be_frozen ? net::kPatientTimeoutFactor * network_.failure_timeout() : 0s;
+    budgets_[direction].write_off(report.delivered(), now() + grant_lifetime_ + longer,
+                                  rack_of(asker));
     if (direction == kIn && report.delivered() > 0)
       strangers_.note_write_off(asker.peer().rack, report.delivered(), now() + grant_lifetime_ + 1s,
                                 now());
@@ -333,7 +340,7 @@ Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
   if (is_new) {
     spawn("releasing grants", [self = shared_from_this(), asker]() -> Task<> {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
-      co_await asker->watch();
+      const std::string reason = co_await asker->watch();
       Account& left = self->accounts_[asker];
       for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], asker);
       for (auto& [rack, outstanding] : left.by_rack) {
@@ -341,6 +348,8 @@ Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
         all.set_to_rack(rack);
         all.set_delivered(outstanding.bytes);
         all.set_sender_is_lost(true);
+        all.set_sender_is_silent(self->direction_of(*asker) == kOut &&
+                                 reason.starts_with(net::kWasSilent));
         self->release_outstanding(*asker, outstanding, all);
       }
       self->accounts_.erase(asker);

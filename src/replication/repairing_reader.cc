@@ -7,6 +7,7 @@
 #include "base/lists.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/uncommitted.h"
+#include "rack/pacer.h"
 
 namespace gangway::replication {
 namespace {
@@ -116,7 +117,8 @@ Task<> RepairingReader::store(Extent extent, Frame frame) {
 Task<> RepairingReader::dial(Holder& holder) {
   const Semaphore::Permit permit = co_await dialling_.acquire();
   if (!std::exchange(holder.dialled, true))
-    holder.connection = co_await member_.network().dial(holder.host.name(), holder.host.address());
+    holder.connection = co_await rack::Pacer::dial(member_, holder.host.rack(), holder.host.name(),
+                                                   holder.host.address());
   if (!holder.connection) throw Error(Error::kUnknown, "{} cannot be reached", holder.host.name());
 }
 

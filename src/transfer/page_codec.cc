@@ -19,8 +19,9 @@ std::optional<Buffer> read_bases(const page::HashedMemory& sink, const proto::Si
   std::vector<page::Digest> digests;
   for (const PageNumber base : own) {
     const Bytes content = page::page_at(bases.span(), digests.size());
-    if (page::tag_of(content.data()) != sink.table.tag(base)) return std::nullopt;
-    digests.push_back(sink.table.digest(base));
+    // The table lacks the pages that came after the sink's memory was lost.
+    const bool is_listed = page::tag_of(content.data()) == sink.table.tag(base);
+    digests.push_back(is_listed ? sink.table.digest(base) : page::sha256(content));
   }
   for (const SharedBase& base : *shared) {
     page::copy_page(base.page.span(), page::page_at(bases.span(), digests.size()));

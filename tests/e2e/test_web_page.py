@@ -68,6 +68,8 @@ def test_the_page_shows_a_staging(lab):
         text = lambda name: page.find_element("id", name).get_attribute("textContent")
         wait_for(lambda: text("title") == "Staging of r01")
         assert text("verdict").startswith("No guest has moved") and "2 of 2" in text("figures")
+        lab.gangway("cordon", "r02")
+        wait_for(lambda: "0/2 staged" in page.page_source)
         lab.gangway("drains", "cancel")
         wait_for(lambda: text("verdict") == "Erased: cancelled")
 

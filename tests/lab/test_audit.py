@@ -211,10 +211,12 @@ def test_a_host_that_wakes_as_the_drain_ends_reads_what_its_socket_held(
     late = batch(tmp_path, FIRST, [b"a"], kept=kept, seconds=9)
     batches = [batch(tmp_path, SECOND, [b"a"], seconds=5), late]
 
-    def complaints(do=do, host=FIRST, ended=9.03, lost=1, lines=MOVED, took=7.9, more=()):
+    def complaints(
+        do=do, host=FIRST, ended=9.03, lost=1, lines=MOVED, took=7.9, more=(), racks=("r02",)
+    ):
         fault = [struck(do, host, 3), event("undone", 8.99, do=do, hosts=[host])]
         events = [event("command", 1), *fault, *more, event("returned", ended, status=0)]
-        drain = {"uncounted_racks": ["r02"], "pages": {"lost_in_flight": lost}}
+        drain = {"uncounted_racks": racks, "pages": {"lost_in_flight": lost}}
         drain["elapsed_seconds"] = took
         record = Record(DEMO, events, {GUEST: lines}, drains=[{"drain": drain}])
         return " ".join(pages.check(record, batches, pages.tally(record, batches)))
@@ -224,11 +226,25 @@ def test_a_host_that_wakes_as_the_drain_ends_reads_what_its_socket_held(
     if kept:
         assert complaint in complaints(took=8.02)  # so the count had to include it
         assert complaint in complaints(lost=0, more=[struck("kill", SOURCE, 4)])
+    assert complaint in complaints(racks=())
     assert complaint in complaints(host=SECOND)
     assert complaint in complaints(do="kill")
     assert complaint in complaints(ended=20)
     took_part_again = [START, line("pause", SOURCE, 10, 50), line("resume", FIRST, 11, 50)]
     assert complaint in complaints(ended=12, lines=took_part_again)
+
+
+def test_a_count_is_called_exact_only_if_it_has_every_duplicate(tmp_path):
+    batches = [batch(tmp_path, FIRST, [b"a"], kept=False), batch(tmp_path, SECOND, [b"a"])]
+
+    def complaints(**drain):
+        drain |= {"state": "FINISHED", "pages": {"lost_in_flight": 1}}
+        events = [event("command", 1), struck("kill", FIRST, 2), struck("kill", SOURCE, 2)]
+        record = Record(DEMO, events, drains=[{"drain": drain}])
+        return " ".join(pages.check(record, batches, pages.tally(record, batches)))
+
+    assert "called exact" in complaints()
+    assert complaints(resent=1) == complaints(uncounted_racks=["r02"]) == ""
 
 
 def test_a_restore_may_cross_the_core_only_if_its_rack_had_no_room():

@@ -6,7 +6,7 @@ import numpy
 import pytest
 from gangway_lab.audit import cap, pages
 from gangway_lab.audit.record import Record
-from test_audit import DEMO, FIRST, SECOND, batch, check_pages, event, sampled
+from test_audit import DEMO, FIRST, GUEST, MOVED, SECOND, batch, check_pages, event, sampled
 
 
 def test_a_staged_page_may_not_cross_again_even_in_another_gang(tmp_path):
@@ -43,3 +43,14 @@ def test_staged_batches_count_against_the_kernels_bytes(tmp_path):
     record = Record(DEMO, [event("stage", 1), event("command", 5), event("returned", 6)])
     staged = batch(tmp_path, FIRST, [b"a"], seconds=2)
     assert pages.reconcile(record, [staged], 1000)["overhead_bytes"] == 0
+
+
+def test_only_a_page_with_a_staged_version_gets_bytes_for_its_outline():
+    def allowed(staged):
+        counts = {"offered": 100, "found_on_host": 60, "crossed": 40}
+        drain = {"pages": counts, "staged": {"guests": 1, "memory_bytes": staged * 4096}}
+        events = [event("stage", 1), event("command", 5), event("returned", 6)]
+        record = Record(DEMO, events, {GUEST: MOVED}, drains=[{"drain": drain}])
+        return pages.reconcile(record, [], 0)["allowed_bytes"]
+
+    assert allowed(staged=70) - allowed(staged=60) == 10 * 64

@@ -86,12 +86,11 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       });
   network.router().on<proto::ReviewStaged>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::StagedInRack> {
-        const proto::Staging& staging = ledger_.drains.find(request.gang())->staging();
         proto::StagedInRack reply;
         for (const std::string& host : request.hosts()) {
           proto::StagedOnHost& list = *reply.add_answers();
           list.set_host(host);
-          for (const proto::StagedGuest& guest : staging.guests()) {
+          for (const proto::MoveOrder& guest : started_orders_) {
             if (!staged_on.contains({guest.guest(), host})) continue;
             proto::StagedOnHost::Guest& held = *list.add_guests();
             held.mutable_owner()->set_guest(guest.guest());
@@ -128,6 +127,9 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
         ++tallies_;
         proto::ResendCount reply = resends;
         for (const auto& source : request.sources()) reply.add_answered_sources(source.name());
+        for (const proto::MoveOrder& order : started_orders_) {
+          if (sources_confirm) reply.add_confirmed_moves(order.id());
+        }
         co_return reply;
       });
   network.listen();
@@ -315,6 +317,7 @@ void SimulatedRacks::admit(Rack& rack) {
       rack.tried.insert(order.id());
       rack.running[order.id()] = order.destination_rack();
       spawn("moving", [this, &rack, order]() -> Task<> {
+        started_orders_.push_back(order);
         Task<> work = order.stage() ? stage(rack, order) : move(rack, order);
         co_await try_await(std::move(work));
         rack.running.erase(order.id());

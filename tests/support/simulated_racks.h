@@ -82,6 +82,7 @@ class SimulatedRacks {
   std::set<std::pair<std::string, std::string>> staged_on;  // a guest, and a host with its pages
   std::set<std::string> with_writable_disk;                 // guests
   proto::ResendCount resends;                               // as each rack counts them
+  bool sources_confirm = false;                             // all their moves, in such a count
 
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).sync_request.cap_bits_per_second();
@@ -157,6 +158,7 @@ class SimulatedRacks {
   std::map<std::string, Host> hosts_;
   std::map<std::string, Rack> racks_;
   absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
+  std::vector<proto::MoveOrder> started_orders_;
   size_t passes_ = 0;
   size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, sources_in_tally_ = 0, unexpected_ = 0;
 };

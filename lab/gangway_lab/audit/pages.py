@@ -2,6 +2,7 @@
 
 import collections
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy
@@ -169,6 +170,7 @@ def check(record, batches, counted):
         yield f"{counted.resent} pages crossed into a rack again, and {why} ({unexplained} unexplained)"
     else:
         yield from _check_sources_account(record, counted)
+        yield from _check_exact_count(record, counted)
     if (
         record.claimed("resent") > _scaled_up(record, counted.resent_at_most)
         and not record.unlogged
@@ -206,6 +208,18 @@ def _check_sources_account(record, counted):
         )
 
 
+def _check_exact_count(record: Record, counted: ResendCount) -> Iterator[str]:
+    """A count that no report doubts must have every duplicate, whatever failed and was kept."""
+    shared = record.last("command").get("dedup", "rack") == "rack"
+    states = {report.get("drain", {}).get("state") for report in record.drains}
+    is_called_exact = shared and states == {"FINISHED"} and not _admitted_racks(record)
+    if is_called_exact and record.claimed("resent") < counted.resent_at_most:
+        yield (
+            f"{counted.resent_at_most} pages reached a rack again, "
+            f"but a count of {record.claimed('resent')} is called exact"
+        )
+
+
 def _scaled_up(record, sampled):
     """The most that a count among the sampled pages can stand for: five deviations above it."""
     return sampled if record.one_in == 1 else record.one_in * (sampled + 5 * sampled**0.5 + 25)
@@ -217,8 +231,10 @@ def _check_kept(record, batches):
     faults, unexplained = record.faults(), collections.Counter()
     # A daemon that was frozen until after the drain logs what its sockets held only when it wakes.
     ended = record.last("returned").get("ns", math.inf)
+    admitted = _admitted_racks(record)
     for batch in batches:
-        if batch.kept or _was_held_back(record, batch):
+        is_doubted = record.scenario.rack_of(batch.host) in admitted
+        if batch.kept or (is_doubted and _was_held_back(record, batch)):
             continue
         if not any(
             batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= min(batch.ns, ended)
@@ -271,10 +287,19 @@ def _offer_bytes(record, batches):
     offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
     if not record.faults():  # a source that is struck may never give its statistics
         offers = min(offers, record.claimed_pages("offered"))
-        # A page that has changed since it was staged has an old version too.
-        changed = record.claimed("pages", "crossed") if record.claimed("staged", "guests") else 0
-        again = min(again, record.claimed_pages("offered_again") + changed)
+        again = min(again, record.claimed_pages("offered_again") + _changed_since_staged(record))
     return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again
+
+
+def _changed_since_staged(record: Record) -> int:
+    """The pages that crossed in place of a staged version: it was staged, and was not found."""
+    if not (staged := record.claimed("staged", "memory_bytes") // PAGE):
+        return 0
+    found = record.claimed("pages", "found_on_host") + record.claimed("pages", "found_in_rack")
+    first_deltas = record.claimed("pages", "crossed_as_delta") - record.claimed(
+        "pages", "offered_again"
+    )
+    return int(min(record.claimed("pages", "crossed"), max(0, staged - found, first_deltas)))
 
 
 def _restored_elsewhere(record):

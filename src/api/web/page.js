@@ -122,7 +122,7 @@ function drawSummary(drain) {
     'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
     'Redirected': count(moves.redirected),
     'Aborts': count(moves.aborted),
-    'Pages resent': count(drain.resent),
+    'Pages resent': (drain.uncounted_racks.length ? 'at least ' : '') + count(drain.resent),
     'Restarts': count(moves.restored + moves.rebooted),
   };
   byId('figures').replaceChildren(...Object.entries(figures).map(([name, value]) =>

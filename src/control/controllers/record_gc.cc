@@ -99,6 +99,8 @@ Task<> retire_oldest_drain(ClusterView& cluster, Sort sort) {
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
   cluster.ledger.drains.erase(transaction, oldest, revision);
+  if (const auto stalled = cluster.records.stalls.revision(oldest); stalled != 0)
+    cluster.records.stalls.erase(transaction, oldest, stalled);
   cluster.ledger.retired.put(transaction, oldest, 0, {});
   co_await cluster.term.write(std::move(transaction));
 }

@@ -59,30 +59,26 @@ bool has_been_out(const GangHistory& gang, const std::string& host) {
          gang.cluster.ledger.hosts.revision(host) > gang.record.started_after();
 }
 
-// A core transfer is recorded in the logs of `copies` uncordoned hosts, if the rack has so many. A
-// host that is out may lose its log or the end of it.
+std::vector<const proto::MoveRecord*> moves_into(const GangHistory& gang, const std::string& rack) {
+  std::vector<const proto::MoveRecord*> moves = all_moves(gang);
+  std::erase_if(moves, [&](auto* move) { return !may_be_in(gang, rack, move->destination()); });
+  return moves;
+}
+
+// A host that has been out may have lost records that its mirror never got. And pages that were in
+// flight may reach a host only after the count.
 bool may_have_lost_record(const GangHistory& gang, const std::string& rack) {
-  const auto was_out = [&](const std::string& host) { return has_been_out(gang, host); };
-  // One that is still out may have been cut off from its mirror first.
-  const auto is_still_out = [&](const std::string& host) {
-    return was_out(host) && !gang.cluster.racks.live(host);
-  };
   for (const auto& [host, entry] : gang.cluster.ledger.hosts.unreadable()) {
     if (may_be_in(gang, rack, host)) return true;  // nobody follows its health
   }
-  const auto& hosts = gang.cluster.records.hosts_in(rack);
-  const auto has_stayed_open = [&](const std::string& host) {
-    return !gang.cluster.records.cordoned(host) &&
-           gang.cluster.ledger.places.revision(host) <= gang.record.started_after();
-  };
-  const int64_t open = std::max<int64_t>(1, std::ranges::count_if(hosts, has_stayed_open));
+  const auto was_out = [&](const std::string& host) { return has_been_out(gang, host); };
+  const auto broke = [](auto* move) { return move->stats().pages().lost_in_flight() > 0; };
   // An earlier coordinator's knowledge of who was unreachable has gone with it. And hosts drop
   // their page caches if a drain is not announced for a while.
   return gang.is_taken_up_late || gang.record.staging().destination_failed() ||
          gang.record.coordinator_term() != gang.cluster.term.number() ||
-         std::ranges::any_of(hosts, is_still_out) ||
-         std::ranges::count_if(hosts, was_out) >=
-             std::min<int64_t>(open, gang.record.gang().copies());
+         std::ranges::any_of(gang.cluster.records.hosts_in(rack), was_out) ||
+         std::ranges::any_of(moves_into(gang, rack), broke);
 }
 
 // Only a failure allows a resend, and counting them takes a pass over the vaults.
@@ -104,12 +100,6 @@ bool may_have_resent(const GangHistory& gang) {
          std::ranges::any_of(all_moves(gang), troubled);
 }
 
-std::vector<const proto::MoveRecord*> moves_into(const GangHistory& gang, const std::string& rack) {
-  std::vector<const proto::MoveRecord*> moves = all_moves(gang);
-  std::erase_if(moves, [&](auto* move) { return !may_be_in(gang, rack, move->destination()); });
-  return moves;
-}
-
 // Nobody waits for a source that its own leader has lost. But a rack that is silent may be cut off
 // from the coordinator alone, so its sources are asked.
 proto::CountResends count_request_for(const GangHistory& gang, const std::string& rack) {
@@ -125,6 +115,7 @@ proto::CountResends count_request_for(const GangHistory& gang, const std::string
     proto::CountResends::Source& source = *request.add_sources();
     source.set_name(name);
     source.set_address(host.address());
+    source.set_rack(host.rack());
   }
   return request;
 }

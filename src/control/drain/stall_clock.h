@@ -23,6 +23,10 @@ class StallClock {
   explicit StallClock(Time now) : ticked_at_(now), worked_at_(now), moved_at_(now) {}
 
   void restart(Time now) { *this = StallClock(now); }  // after progress that lasts
+  void inherit(Duration stalled) {                     // from an earlier coordinator
+    worked_at_ -= stalled;
+    wasted_ = stalled;
+  }
   void tick(Time now, Moves moves);
   void note_work(Time at);  // which may be told late
 

@@ -10,21 +10,33 @@ constexpr Duration kLookInterval = 250ms;
 // Hosts are asked after this long without a sign of progress, and then as often. So a drain that is
 // only slow has heard from them before it says that it is waiting.
 constexpr Duration kAskInterval = StallClock::kReport / 2;
+constexpr Duration kStoreInterval = 2s;  // of a stall; few terms are shorter
 
 // The hosts that move this guest, save or copy its image, or restore it.
-void add_workers(const proto::GuestRecord& guest, Names& hosts) {
+Names workers_of(const proto::GuestRecord& guest) {
+  Names hosts;
   if (guest.has_move()) hosts.insert(guest.move().destination());
   if (guest.has_move() || guest.state() == proto::GuestRecord::RESTORING)
     hosts.insert(guest.owner());
   if (guest.has_uncommitted()) hosts.insert(guest.uncommitted().move().source());
   hosts.insert(guest.uncommitted().replicas().begin(), guest.uncommitted().replicas().end());
   hosts.insert(guest.image().wanted().begin(), guest.image().wanted().end());
+  return hosts;
 }
 
 }  // namespace
 
+// A new term always has the time to ask the hosts once.
+Watchdog::Watchdog(DrainState& state) : state_(state) {
+  const proto::StallRecord* stall = cluster_.records.stalls.find(state_.id());
+  if (stall == nullptr || stall->commits() != count_commits()) return;
+  state_.stall.inherit(
+      std::min<uint64_t>(stall->stalled_ms(), (StallClock::kLimit - kAskInterval) / 1ms) * 1ms);
+}
+
 void Watchdog::step() {
   if (state_.record.state() == proto::DrainRecord::PAUSED) state_.stall.restart(now());
+  if (storing_.is_due() && state_.record.state() <= proto::DrainRecord::PAUSED) store_stall();
   if (state_.record.state() != proto::DrainRecord::RUNNING) return;
   if (now() >= next_look_) observe();
   if (!state_.stall.has_run_out() || !giving_up_.is_due() || state_.closing.is_running()) return;
@@ -49,9 +61,29 @@ void Watchdog::observe() {
 
   if (state_.stall.stalled_for() < kAskInterval || now() < next_question_) return;
   next_question_ = now() + kAskInterval;
-  Names hosts;
-  for (const proto::GuestRecord* guest : awaited) add_workers(*guest, hosts);
-  state_.start_task("asking hosts for their progress", [this, hosts] { return ask_hosts(hosts); });
+  state_.start_task("asking hosts for their progress",
+                    [this, questions = questions_about(awaited)] { return ask_hosts(questions); });
+}
+
+uint64_t Watchdog::count_commits() const {
+  return std::ranges::count_if(cluster_.records.moves_of(state_.id()), [&](const auto& name) {
+    return cluster_.ledger.moves.find(name)->outcome() == proto::MoveRecord::COMMITTED;
+  });
+}
+
+void Watchdog::store_stall() {
+  const auto& stalls = cluster_.records.stalls;
+  const Duration stalled = state_.stall.stalled_for();
+  const uint64_t stored_ms = value_at(stalls.all(), state_.id()).record.stalled_ms();
+  if (std::cmp_equal(stalled / kStoreInterval, stored_ms / (kStoreInterval / 1ms))) return;
+  proto::StallRecord stall;
+  stall.set_stalled_ms(stalled / 1ms);
+  stall.set_commits(count_commits());
+  etcd::Transaction transaction;
+  stalls.put(transaction, state_.id(), stalls.revision(state_.id()), stall);
+  const auto write = [this, transaction]() -> Task<> { co_await cluster_.term.write(transaction); };
+  state_.start_task("storing the stall of drain " + state_.id(),
+                    storing_.run(kLookInterval, write));
 }
 
 StallClock::Moves Watchdog::moves_among(const Guests& guests) const {
@@ -124,12 +156,28 @@ Watchdog::Guests Watchdog::awaited_guests() const {
   return guests;
 }
 
-// The question goes through the racks' leaders, whose connections are open and under the cap.
-Task<> Watchdog::ask_hosts(Names hosts) {
+// By rack. What its hosts do for other guests is no progress of this drain.
+std::map<std::string, proto::AskLastWork> Watchdog::questions_about(const Guests& guests) const {
+  const auto add = [](auto* list, const std::string& name) {
+    if (!name.empty() && !has(*list, name)) *list->Add() = name;
+  };
   std::map<std::string, proto::AskLastWork> questions;
-  for (const std::string& host : hosts) {
-    if (cluster_.racks.live(host)) questions[cluster_.records.rack_of(host)].add_hosts(host);
+  for (const proto::GuestRecord* guest : guests) {
+    for (const std::string& host : workers_of(*guest)) {
+      if (!cluster_.racks.live(host)) continue;
+      proto::AskLastWork& question = questions[cluster_.records.rack_of(host)];
+      add(question.mutable_hosts(), host);
+      add(question.mutable_only()->mutable_guests(), guest->definition().name());
+      for (const std::string& gang : {state_.id(), guest->move().gang(),
+                                      guest->uncommitted().move().gang(), guest->image().gang()})
+        add(question.mutable_only()->mutable_gangs(), gang);
+    }
   }
+  return questions;
+}
+
+// The question goes through the racks' leaders, whose connections are open and under the cap.
+Task<> Watchdog::ask_hosts(std::map<std::string, proto::AskLastWork> questions) {
   const auto take = [&](const std::string&, const proto::LastWork& reply) {
     if (reply.has_ms_ago()) state_.stall.note_work(now() - reply.ms_ago() * 1ms);
   };

@@ -11,7 +11,7 @@ namespace gangway::control {
 // hosts that should be at work for the drain, since one large image may take hours to send.
 class Watchdog {
  public:
-  explicit Watchdog(DrainState& state) : state_(state) {}
+  explicit Watchdog(DrainState& state);  // it takes over the stall that an earlier term stored
   void step();
 
  private:
@@ -22,7 +22,10 @@ class Watchdog {
   size_t count_handed_over() const;
   Guests awaited_guests() const;
   StallClock::Moves moves_among(const Guests& guests) const;
-  Task<> ask_hosts(Names hosts);
+  Task<> ask_hosts(std::map<std::string, proto::AskLastWork> questions);
+  std::map<std::string, proto::AskLastWork> questions_about(const Guests& guests) const;
+  uint64_t count_commits() const;
+  void store_stall();
   Task<> give_up();
 
   DrainState& state_;
@@ -32,7 +35,7 @@ class Watchdog {
   std::pair<size_t, size_t> things_left_;
   size_t handed_over_ = 0;
   double shares_sent_ = 0;  // by the open moves
-  SoleTask giving_up_;
+  SoleTask giving_up_, storing_;
 };
 
 }  // namespace gangway::control

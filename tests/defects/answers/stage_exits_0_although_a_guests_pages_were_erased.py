@@ -4,8 +4,7 @@ The host erases that guest's pages. The command later says that all are staged, 
 control: the disk stays as it is.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E6
+# Slow: it needs a pass that outlasts a full disk.
 
 import os
 import subprocess

@@ -8,8 +8,7 @@ memory in place of its guest. A `scripted` guest that writes by itself gives the
 control: as many rounds, but the memory changes only before the first.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
+# Slow: it stages 11 GiB.
 
 
 from pages_lab import CONTROL, ask, lab_up, live_hosts, new_pages, run, say, write_memory

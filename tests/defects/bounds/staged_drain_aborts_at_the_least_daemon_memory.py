@@ -5,8 +5,7 @@ and the source off, and the move aborts. It needs 11 GiB of memory.
 control: there is no staging.
 """
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: F12
+# Slow: it moves 5 GiB.
 
 import subprocess
 import time

@@ -2,9 +2,6 @@
 same 1,024 pages in its memory, and both are drained. That guest's pages must all cross, since only `bank`
 has sent them. With `control`, `bank` is isolated before the first staging."""
 
-# Open: expected to fail until this defect is fixed.
-# Breaks: E16
-
 import os
 
 from guards_lab import IS_CONTROL

@@ -240,6 +240,17 @@ TEST_F(Staging, IsRefusedFromAHostThatTheLedgerDoesNotName) {
               testing::ThrowsMessage<Error>(HasSubstr("no such staging from a2")));
 }
 
+TEST_F(Staging, IsNoWorkOfAnotherDrain) {
+  stage(cluster_.boot("a1", kContent), "b1");
+  const auto host =
+      result_of(cluster_.add_bare_host("b9").dial("b1", cluster_.ledger.hosts.at("b1").address()));
+  proto::AskLastWorkOnHost question;
+  question.mutable_only()->add_gangs("another");
+  EXPECT_FALSE(result_of(host->call<proto::LastWork>(question)).has_ms_ago());
+  question.mutable_only()->add_gangs(cluster_.gang.id());
+  EXPECT_TRUE(result_of(host->call<proto::LastWork>(question)).has_ms_ago());
+}
+
 TEST_F(Staging, TakesOnePassOverAGuestAtATime) {
   const ScriptedGuest& guest = cluster_.boot("a1", kContent);
   stage(guest, "b1");

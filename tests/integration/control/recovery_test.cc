@@ -285,16 +285,18 @@ TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
   });
 }
 
-TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
+TEST_F(RecoveryTest, OnceAHostWasOutTheCountOfResendsIsExactOnlyIfTheSourcesConfirmIt) {
   test([&]() -> Task<> {
-    for (const int reboots : {1, 2}) {
+    for (const int source : {1, 2}) {
       racks_->hold_moves = true;
-      const api::Drain started = co_await start(request(fmt::format("r1-h0{}", reboots), "r2"));
+      const api::Drain started = co_await start(request(fmt::format("r1-h0{}", source), "r2"));
       co_await eventually([&] { return racks_->moving() > 0; });
-      for (int i = 1; i <= reboots; ++i) co_await racks_->reboot(fmt::format("r2-h0{}", i));
+      racks_->restart_daemon("r2-h01");
+      co_await coordinator().reconciler()->cluster.racks.refresh("r2");
 
+      racks_->sources_confirm = source == 1;
       racks_->hold_moves = false;
-      EXPECT_EQ((co_await finish(started)).uncounted_racks_size(), reboots - 1);
+      EXPECT_EQ((co_await finish(started)).uncounted_racks().empty(), racks_->sources_confirm);
     }
   });
 }

@@ -36,6 +36,43 @@ TEST_F(StallsTest, ADrainNamesAnOrderThatIsNotStartedAndAMoveThatSendsNothing) {
   });
 }
 
+TEST_F(StallsTest, ANewCoordinatorGoesOnWithTheStallOfTheLast) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r1-h01"));
+    const auto& stalls = coordinator().records().stalls;
+    co_await eventually([&] { return stalls.find(started.id()) != nullptr; });
+    proto::StallRecord stall;
+    stall.set_stalled_ms(119'000);
+    const auto term = control_->election.term();
+    etcd::Transaction both;  // so that the old term cannot write its own again
+    both.writes[stalls.key(started.id())] = stall.SerializeAsString();
+    both.writes[control_->ledger.elections.key(ledger::Ledger::kCoordinator)] = "";
+    co_await control_->ledger.etcd.transact(both, kTimeout);
+    co_await eventually([&] {
+      return control_->election.term() != term && coordinator().leading() &&
+             stalls.find(started.id())->stalled_ms() != stall.stalled_ms();
+    });
+    EXPECT_GT(stalls.find(started.id())->stalled_ms(), 100'000);
+    EXPECT_EQ((co_await finish(started)).result(), proto::DrainRecord::INCOMPLETE);
+  });
+}
+
+TEST_F(StallsTest, ADrainIsPausedOnceTheStoreHasOutgrownItsCap) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    api::DrainRequest asked = request("r1-h01", "r2");
+    asked.set_cap_bits_per_second(4'000'000);
+    const api::Drain started = co_await start(asked);
+    proto::ControlSettings control = coordinator().records().settings.all().begin()->second.record;
+    control.set_rack("r1");
+    co_await store_.put(coordinator().records().settings.key("new"), control.SerializeAsString());
+    co_await eventually([&] {
+      return control_->ledger.drains.find(started.id())->state() == proto::DrainRecord::PAUSED;
+    });
+  });
+}
+
 TEST_F(StallsTest, ADryRunNamesAReplicaThatNoHostCanTake) {
   test([&]() -> Task<> {
     for (const auto* place : {"r2-h03", "r3"}) co_await cordon(place);

@@ -26,9 +26,10 @@ TEST(Outcome, GivesTheResendsOfAStagingThatHasEnded) {
   staging.set_kind(proto::DrainRecord::STAGE_PAGES);
   staging.set_state(proto::DrainRecord::FINISHED);
   staging.set_resent(5);
+  EXPECT_THAT(describe_outcome(staging), HasSubstr("resent 5 pages"));
   staging.add_uncounted_racks("r2");
   EXPECT_THAT(describe_outcome(staging),
-              AllOf(HasSubstr("resent 5 pages"), HasSubstr("may be too low for r2")));
+              AllOf(HasSubstr("resent at least 5 pages"), HasSubstr("may be too low for r2")));
 }
 
 TEST(State, AStagingIsCalledStagedOnlyIfAllItsGuestsAre) {

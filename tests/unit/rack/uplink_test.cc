@@ -1,5 +1,6 @@
 #include "rack/uplink.h"
 
+#include "net/silence.h"
 #include "support/members.h"
 
 namespace gangway::rack {
@@ -85,6 +86,25 @@ TEST_F(UplinkTest, UnsettledGrantCountsUntilItsHolderIsGone) {
   EXPECT_FALSE(second->has_value());
   first->close("it has died");
   EXPECT_EQ(await(second), kGrant);
+}
+
+// A killed daemon's sockets are closed, but a frozen one's kernel goes on sending.
+TEST_F(UplinkTest, RoomForASilentSendersBytesOutlastsTheirGrant) {
+  start();
+  uplink_->set_cap(100'000'000, true);
+  const double full = rate();
+  const std::array hosts{connect("a2"), connect("a3")};
+  for (const net::ConnectionPtr& host : hosts) granted_to(host);
+  hosts[0]->close("it has died");
+  hosts[1]->close(std::string(net::kWasSilent) + "2 s");
+  run_until([&] { return rate() == full - 2 * kGrant; });
+  const auto room_after = [&](Duration time) {
+    Budget later = uplink_->budget(Uplink::kOut);
+    later.grant(now() + net::grant_lifetime(leader_.failure_timeout()) + 2s + time);
+    return full - later.bytes_per_second();
+  };
+  EXPECT_EQ(room_after(0s), kGrant);
+  EXPECT_EQ(room_after(net::kPatientTimeoutFactor * leader_.failure_timeout()), 0);
 }
 
 TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {

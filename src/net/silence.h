@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+namespace gangway::net {
+
+// How a connection's reason for closing begins, if its peer has not been heard.
+constexpr std::string_view kWasSilent = "it was silent for ";
+
+// The longest that any connection waits for a silent peer, in failure timeouts. It outlasts eight
+// losses of one packet.
+constexpr int kPatientTimeoutFactor = 30;
+
+}  // namespace gangway::net

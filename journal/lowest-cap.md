@@ -25,7 +25,7 @@ A small cluster whose control hosts stand in its racks needs a cap of about 270 
 
 **Half for pages.** The lowest cap is twice the reserve: 7 Mbps for 32 hosts, where it was 4.
 
-**A store that outgrows a cap in force.** The reserve could stop at half of the cap, and keep the drain's speed. It grows instead, since the promise comes first. It stops where the drain would never end.
+**A store that outgrows a cap in force.** The reserve could stop at half of the cap, and keep the drain's speed. It grows instead, since the promise comes first. It stops where the drain would never end, and the drain is then [paused](bugs/drain-goes-on-under-an-outgrown-cap.md).
 
 **Not tried.** A lower `--snapshot-count` would shorten the log, and so the 16 MiB. A daemon that is far behind could load the records, and not replay their changes.
 

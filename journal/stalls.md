@@ -36,8 +36,7 @@ limit, no retry is started, and the drain gives up as soon as the open moves hav
 **The price.** A drain used to wait for ever for an unreachable source, and go on when it came back. Now the command must be repeated.
 A guest without a destination is refused 2 minutes after the drain's last progress, and not 2 minutes after it first lacked one.
 
-**What is left.** A host answers for all its work, so another drain's writes to the same vault can keep a stalled drain open until they end.
-The clock is in the coordinator's memory, and begins again with each term. The 2 minutes are the old timeouts' value, and not a measurement.
+**What is left.** The 2 minutes are the old timeouts' value, and not a measurement.
 
 **Checked** with the simulator's `--stalls`. Two bugs, planted by hand, show that it can fail: one drain that never gives up, and one that does not
 ask the hosts, and so ends a slow copy.

@@ -1,8 +1,8 @@
 # Repeats of a staging grow a daemon without bound
-Cause: stalls. State: open.
+Cause: stalls. State: fixed.
 
 **Found by.** An independent review of the data path of `67402373`.
 **How it showed.** After 13 or 14 rounds the destination passed its `daemon_memory`, and dropped its peers.
 **What caused it.** Outdated pages stay in the staged log's index, and a pass never stops for lack of memory.
-**The fix.** None has been tried.
-**The test.** `tests/defects/bounds/repeated_staging_outgrows_daemon_memory.py`
+**The fix.** Staged pages have [a budget](../staged-owners.md). At its end a host erases the outdated ones, and the rack's index forgets them. The daemon then stayed at 36 to 43 MiB for 22 rounds.
+**The test.** `tests/defects/bounds/repeated_staging_outgrows_daemon_memory.py`, and `StagingWithLittleRoom.*`

@@ -31,7 +31,7 @@ const proto::GuestRecord* find_guest(const Records& records, const proto::Staged
 
 }  // namespace
 
-void Holders::note_pass_to(const std::string& host) {
+void Holders::ask_again(const std::string& host) {
   hosts_[host].outdated = now();
   hosts_[host].failures = 0;
 }

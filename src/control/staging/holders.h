@@ -11,7 +11,7 @@ class Holders {
  public:
   explicit Holders(ClusterView& cluster) : cluster_(cluster) {}
 
-  void note_pass_to(const std::string& host);  // so its last answer is out of date
+  void ask_again(const std::string& host);  // its last answer is out of date
   bool is_review_due(const proto::Staging& staging) const;
   Task<> review(proto::DrainRecord record);  // it waits a few seconds at most
 

@@ -28,6 +28,13 @@ std::string shortfall_of(const StagePass& pass) {
                                               : "its pass was cut short";
 }
 
+Names source_racks(const Records& records, const proto::Staging& staging) {
+  Names racks;
+  for (const std::string& place : staging.places())
+    racks.insert(records.racks().contains(place) ? place : records.rack_of(place));
+  return racks;
+}
+
 // This is never stored, since the pages outlast a reboot, and count again after an uncordon.
 void note_pages_out_of_reach(const ClusterView& cluster, const Holders& holders,
                              DrainRecord& staging) {
@@ -48,10 +55,8 @@ void Stager::step(std::map<std::string, RackSpec>& specs) {
   for (const Passes::Ended& ended : passes_.step(current, specs)) note(ended);
   if (cluster_.records.open_stagings().contains(id_)) {
     const proto::Staging& staging = current.staging();
-    Names racks(staging.entered().begin(), staging.entered().end());
-    for (const std::string& place : staging.places())
-      racks.insert(cluster_.records.racks().contains(place) ? place
-                                                            : cluster_.records.rack_of(place));
+    Names racks = source_racks(cluster_.records, staging);
+    racks.insert(staging.entered().begin(), staging.entered().end());
     for (const std::string& rack : racks) {
       specs[rack].gangs.push_back(current.gang());
       // An earlier coordinator's passes may still be sending while this one plans. The count of
@@ -108,7 +113,10 @@ bool Stager::is_ending() const {
 void Stager::note(const Passes::Ended& ended) {
   const StagePass& pass = ended.pass;
   ++news_;
-  holders_.note_pass_to(ledger::staged_guest(record().staging(), ended.guest).destination());
+  // A round ends on answers from after its last pass.
+  for (const proto::StagedGuest& guest : record().staging().guests()) {
+    if (passes_.empty() || guest.guest() == ended.guest) holders_.ask_again(guest.destination());
+  }
   last_result_ = now();
   add_counts(pages_, pass.pages());
   saw_failure_ |= pass.outcome() == StagePass::FAILED || pass.saw_failure() ||
@@ -138,8 +146,8 @@ void Stager::hand_over(proto::Staging& staging) const {
   const bool knows_all = record().coordinator_term() == cluster_.term.number();
   for (const auto& [rack, uplink] : uplinks_at_start_) {
     if (knows_all && cluster_.racks.last_failure_at(rack) <= began_) continue;
-    has(staging.entered(), rack) ? staging.set_destination_failed(true)
-                                 : staging.set_source_failed(true);
+    if (has(staging.entered(), rack)) staging.set_destination_failed(true);
+    if (source_racks(cluster_.records, staging).contains(rack)) staging.set_source_failed(true);
   }
 }
 

@@ -9,8 +9,6 @@ the other guest's several passes stand in for the forgotten one.
 control: the first staging goes to r03 too, so r02 is only a source.
 """
 
-# Open: the failure of a source is missed if the staging has ever entered its rack.
-# Breaks: A9
 # Slow: it takes about 40 s.
 
 from recorded_case import IS_CONTROL, main, need

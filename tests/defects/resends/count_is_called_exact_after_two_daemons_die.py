@@ -9,8 +9,6 @@ rack forgets nothing unless `copies` of its hosts were out.
 control: only the receiver's daemon dies.
 """
 
-# Open: a receiver's last crossings never reach its mirror, and the report does not doubt its count.
-# Breaks: A9
 # Slow: its set-up is a race with those 100 ms.
 
 import os

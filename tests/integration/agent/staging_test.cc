@@ -251,6 +251,14 @@ TEST_F(Staging, IsNoWorkOfAnotherDrain) {
   EXPECT_TRUE(result_of(host->call<proto::LastWork>(question)).has_ms_ago());
 }
 
+// Rack z has no leader, so nothing can be granted towards it.
+TEST_F(Staging, ItsCountDialsNoSourceWithoutAGrant) {
+  stage(cluster_.boot("a1", kContent), "b1");
+  cluster_.add_bare_host("z1");
+  EXPECT_THAT(cluster_.resends_by_cause('b').answered_sources(), testing::Contains("a1"));
+  EXPECT_THAT(cluster_.log(), HasSubstr("no grant came for connecting to z1"));
+}
+
 TEST_F(Staging, TakesOnePassOverAGuestAtATime) {
   const ScriptedGuest& guest = cluster_.boot("a1", kContent);
   stage(guest, "b1");

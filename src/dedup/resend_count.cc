@@ -101,11 +101,11 @@ Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peer
   TaskGroup all;
   for (const proto::CountResends::Source& source : request.sources()) {
     all.start([&]() -> Task<> {
-      const Semaphore::Permit permit = co_await asking.acquire();
       net::ConnectionPtr connection;
       try {
         connection =
             co_await rack::Pacer::dial(member, source.rack(), source.name(), source.address());
+        const Semaphore::Permit permit = co_await asking.acquire();
         rack::Pacer::attach(member, *connection);
         co_await merge_source_log(*connection, request.gang(), known, record, result);
         result.add_answered_sources(source.name());

@@ -1,5 +1,6 @@
 // Passes of a staging, and the moves that use their pages. SmallCluster checks each guest.
 #include "agent/staging/still_pages.h"
+#include "ledger/rules/reserve.h"
 #include "proto/move.pb.h"
 #include "support/inert_guest.h"
 #include "support/small_cluster.h"
@@ -111,7 +112,7 @@ TEST_F(Staging, ListsAGuestAsLostOnceItsLogHasGone) {
   EXPECT_FALSE(cluster_.review_staged("b1").guests().at(0).is_whole());
 }
 
-// Each limit holds about three rounds. The last round brings the first one's pages back.
+// Each limit holds two or three rounds. The last round brings the first one's pages back.
 class StagingWithLittleRoom : public Staging {
  protected:
   void repeat() {
@@ -119,7 +120,7 @@ class StagingWithLittleRoom : public Staging {
     cluster_.await_hosts();
     ScriptedGuest& guest = cluster_.boot("a1", kContent);
     stage(guest, "c1");
-    for (const int first : {1000, 2000, 3000, 4000, 1}) {
+    for (const int first : {1000, 2000, 3000, 1}) {
       guest.on("a1").write(0, pages_from(first, kPages));
       EXPECT_EQ(stage(guest, "c1").pages().crossed(), kPages);
     }
@@ -136,7 +137,7 @@ TEST_F(StagingWithLittleRoom, OnDiskGivesUpOutdatedPages) {
 }
 
 TEST_F(StagingWithLittleRoom, InMemoryGivesUpOutdatedPages) {
-  cluster_.max_staging_memory = 48 * kKiB;
+  cluster_.max_staging_memory = 40 * kKiB;
   repeat();
 }
 
@@ -251,12 +252,22 @@ TEST_F(Staging, IsNoWorkOfAnotherDrain) {
   EXPECT_TRUE(result_of(host->call<proto::LastWork>(question)).has_ms_ago());
 }
 
-// Rack z has no leader, so nothing can be granted towards it.
+// The test plays z1, which is a source and its rack's leader.
 TEST_F(Staging, ItsCountDialsNoSourceWithoutAGrant) {
   stage(cluster_.boot("a1", kContent), "b1");
-  cluster_.add_bare_host("z1");
-  EXPECT_THAT(cluster_.resends_by_cause('b').answered_sources(), testing::Contains("a1"));
-  EXPECT_THAT(cluster_.log(), HasSubstr("no grant came for connecting to z1"));
+  net::Network& source = cluster_.add_bare_host("z1");
+  cluster_.ledger.hosts["z1"].set_rack("z");
+  cluster_.ledger.leaders["z"].mutable_record()->set_host("z1");
+  cluster_.ledger.leaders["z"].mutable_record()->set_address(source.address());
+  auto& asked = forever<std::vector<uint64_t>>();
+  source.router().on<proto::AskGrant>(net::Allow::kHosts,
+                                      [&asked](auto& ask, net::Call&) -> Task<proto::Grant> {
+                                        proto::Grant grant;
+                                        grant.set_bytes(asked.emplace_back(ask.bytes()));
+                                        co_return grant;
+                                      });
+  cluster_.resends('b');
+  EXPECT_EQ(asked.at(0), ledger::kHandshakeBytes);
 }
 
 TEST_F(Staging, TakesOnePassOverAGuestAtATime) {

@@ -33,7 +33,8 @@ std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& orde
   return sent.core_transfers;
 }
 
-// A new leader or coordinator may announce no gangs for a while.
+// A new leader or coordinator may announce no gangs for a while. And a drain is not announced to
+// the staged racks that it leaves out, so only the ledger says that a gang has closed.
 Task<> SentLog::forget_closed_gangs() {
   constexpr Duration kKept = 5min;
   while (!sent_.empty()) {
@@ -42,7 +43,12 @@ Task<> SentLog::forget_closed_gangs() {
     for (auto& [key, sent] : sent_) {
       if (std::ranges::count(open, key.first, &proto::Gang::id) != 0) sent.last_open = now();
     }
-    std::erase_if(sent_, [&](const auto& entry) { return entry.second.last_open + kKept < now(); });
+    for (auto entry = sent_.begin(); entry != sent_.end();) {
+      std::optional<Error> refusal;
+      if (entry->second.last_open + kKept < now())
+        refusal = co_await try_await(member_.permissions().get_new(entry->first.first));
+      entry = refusal && refusal->kind() == Error::kDenied ? sent_.erase(entry) : std::next(entry);
+    }
   }
 }
 

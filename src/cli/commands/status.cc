@@ -106,7 +106,7 @@ void status(Invocation& invocation, const Options&) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }
   for (const std::string& name : names_where(status.store(), &api::StoreMember::must_be_removed)) {
-    columns.add({"NOT REMOVED", name + " can still read and write the store; see docs/store.md"});
+    columns.add({"NOT REMOVED", name + " is revoked or unlisted; remove it as in docs/store.md"});
     invocation.status = kError;
   }
   for (const std::string& text : status.differing_settings()) columns.add({"SETTINGS", text});
@@ -160,7 +160,8 @@ void events(Invocation& invocation, const Options& options) {
 void add_status_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   const auto add = command_adder(invocation, options);
-  add(app, "status", "Show the health of the store, hosts and images", status);
+  add(app, "status", "Show the health of the store, hosts and images", status)
+      ->footer("Exit status: 0 shown, 1 error or a control host must be removed, 2 bad input.");
   CLI::App* command = add(app, "events", "Show who did what", events);
   command->add_option("--limit", options->limit, "How many of the latest events to show")
       ->capture_default_str()

@@ -10,6 +10,7 @@
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/keys.h"
 #include "libvirt/checks/labelled_files.h"
+#include "libvirt/checks/left_state.h"
 #include "libvirt/checks/next_boot.h"
 #include "libvirt/checks/same_servers.h"
 #include "libvirt/checks/variables_links.h"
@@ -92,7 +93,7 @@ std::string why_no_storage(const std::string& identity, const Path& path) {
 
 }  // namespace
 
-Set Needs::of(pugi::xml_node domain) {
+Set Needs::named_in(pugi::xml_node domain) {
   const std::string type = domain.attribute("type").value();
   const pugi::xml_node machine = domain.child("os").child("type");
   const std::string arch = machine.attribute("arch").value();
@@ -103,6 +104,11 @@ Set Needs::of(pugi::xml_node domain) {
       needs.insert(fmt::format("{} {}", kind, name));
     }
   }
+  return needs;
+}
+
+Set Needs::of(pugi::xml_node domain) {
+  Set needs = named_in(domain);
   for (const pugi::xpath_node& found : domain.select_nodes("devices/disk//source")) {
     const pugi::xml_node source = found.node();
     const pugi::xml_node disk = source.parent();
@@ -127,7 +133,8 @@ Set Needs::of(pugi::xml_node domain) {
   if (const Path path = variables_file_of(domain); !path.empty() && domain.attribute("id"))
     needs.insert("variables " + path.string());
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
-  const std::string cpu = cpu_of(domain, type, arch);
+  const std::string cpu = cpu_of(domain, domain.attribute("type").value(),
+                                 domain.child("os").child("type").attribute("arch").value());
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
   return needs;
 }
@@ -157,7 +164,7 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "ceph") return "Ceph";
   if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
-  const bool is_of_content = Set{"content", "original", "duplicate"}.contains(kind);
+  const bool is_of_content = Set{"content", "original", "duplicate", "whole"}.contains(kind);
   if (is_of_content || Set{"storage", "copy", "volume", "alone", "label"}.contains(kind)) {
     word(words);
   } else if (!Set{"file", "read", "write", "medium", "listed", "variables"}.contains(kind)) {
@@ -190,8 +197,10 @@ std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const 
 std::string Needs::why_unmet(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
-  if (kind == "boot") return "";
-  if (kind == "whole") return foresee_whole(need, allowed_);
+  if (kind == "boot" || kind == "unopened") return "";
+  if (kind == "stateless") return why_not_stateless(connection_, word(words));
+  if (kind == "equipped") return why_not_equipped(connection_, word(words));
+  if (kind == "whole") return foresee_whole(connection_, need, allowed_);
   if (kind == "apart") return why_not_apart(connection_, word(words));
   if (std::string print; kind == "key" && words >> print)
     return why_key_differs(connection_, print, rest(words));

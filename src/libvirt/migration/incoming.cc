@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "base/guarded_file.h"
 #include "libvirt/checks/foreign_xml.h"
 #include "libvirt/checks/labelled_files.h"
 #include "libvirt/checks/left_state.h"
@@ -215,8 +216,7 @@ void Incoming::load_device_state(std::string_view state) {
   std::string stream = memory_->whole_stream(parsed);
   const SmallBlocks sent =
       StreamFilter::small_blocks_in(stream, memory_->large_blocks().pages() * kPageSize);
-  if (const auto flash = sent.find(variables::kRamBlock); flash != sent.end())
-    variables::receive_if_lacking(notes_, offer_, flash->second);
+  variables::receive_if_lacking(notes_, offer_, sent);
   const std::string blank_tpm = tpm_.empty() ? "" : version_of_tpm(tpm_);
   try {
     job->load(std::move(stream), *qemu_);
@@ -313,7 +313,7 @@ void Incoming::remove_files(const std::string& uri, const std::string& uuid, con
       return find_domain(to, uuid) || is_file_of_another(to, uuid, nvram);
     };
     if (!Connection::shared(uri).call("looking for a domain", uuid, is_in_use))
-      ::unlink(nvram.c_str());
+      remove_guarded(nvram);
   } catch (const Error& error) {
     spdlog::warn("{}; its file of firmware variables stays: uuid={}", error.what(), uuid);
   }

@@ -40,6 +40,7 @@ class Reconciler {
   // A staging reserves no memory against a drain, but two stagings do not count on the same.
   OtherDrains other_drains_and_stagings(const std::string& staging) const;
   void hand_over_staging(proto::DrainRecord& adopting) const;  // see Stager::hand_over()
+  bool awaits_staged_holders() const;                          // see Holders::is_awaited()
   std::string drain_of(const std::string& guest) const;        // the open one, or nothing
   Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long
   bool has_taken_up(const std::string& drain) const;
@@ -67,6 +68,7 @@ class Reconciler {
   Time reserves_made_;
   Semaphore one_change_;
   SoleTask publishing_, removing_trials_, gc_;
+  SoleTask pausing_;
   SoleTask logging_notices_, storing_clock_, noting_former_hosts_;
 };
 

@@ -14,7 +14,7 @@ namespace {
 using Frame = proto::CoreTransfers::Frame;
 using FrameIds = absl::flat_hash_set<uint64_t>;
 
-constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
+constexpr size_t kSourcesAtOnce = 4;
 // From one source: enough for the fingerprints of some 50 GiB of pages that the rack has forgotten.
 constexpr size_t kMaxMerged = 128 * kMiB;
 constexpr size_t kMinCostOfReply = 16 * kKiB;
@@ -27,7 +27,7 @@ const char* cause(vault::Origin origin) {
     case vault::Origin::kCoreAfterDamage:
       return "its stored replicas were damaged";
     case vault::Origin::kCoreAfterLostStaging:
-      return "its staged copy was damaged, or was erased from a full disk";
+      return "its staged copy was damaged, or was erased for room or for an isolated tenant";
     default:
       return "its first holder was unreachable, or had lost it, when it was claimed again";
   }
@@ -101,10 +101,11 @@ Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peer
   TaskGroup all;
   for (const proto::CountResends::Source& source : request.sources()) {
     all.start([&]() -> Task<> {
-      const Semaphore::Permit permit = co_await asking.acquire();
       net::ConnectionPtr connection;
       try {
-        connection = co_await member.network().dial(source.name(), source.address());
+        connection =
+            co_await rack::Pacer::dial(member, source.rack(), source.name(), source.address());
+        const Semaphore::Permit permit = co_await asking.acquire();
         rack::Pacer::attach(member, *connection);
         co_await merge_source_log(*connection, request.gang(), known, record, result);
         result.add_answered_sources(source.name());

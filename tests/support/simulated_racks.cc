@@ -1,6 +1,7 @@
 #include "support/simulated_racks.h"
 
 #include "ledger/rules/proofs.h"
+#include "proto/staging.pb.h"
 
 namespace gangway {
 namespace {
@@ -83,6 +84,22 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);
       });
+  network.router().on<proto::ReviewStaged>(
+      net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::StagedInRack> {
+        proto::StagedInRack reply;
+        for (const std::string& host : request.hosts()) {
+          proto::StagedOnHost& list = *reply.add_answers();
+          list.set_host(host);
+          for (const proto::MoveOrder& guest : started_orders_) {
+            if (!staged_on.contains({guest.guest(), host})) continue;
+            proto::StagedOnHost::Guest& held = *list.add_guests();
+            held.mutable_owner()->set_guest(guest.guest());
+            held.mutable_owner()->set_source(guest.source());
+            held.set_is_whole(true);
+          }
+        }
+        co_return reply;
+      });
   network.router().on<proto::AskLastWork>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LastWork> {
         proto::LastWork reply;
@@ -111,6 +128,9 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
         ++tallies_;
         proto::ResendCount reply = resends;
         for (const auto& source : request.sources()) reply.add_answered_sources(source.name());
+        for (const proto::MoveOrder& order : started_orders_) {
+          if (sources_confirm) reply.add_confirmed_moves(order.id());
+        }
         co_return reply;
       });
   network.listen();
@@ -298,6 +318,7 @@ void SimulatedRacks::admit(Rack& rack) {
       rack.tried.insert(order.id());
       rack.running[order.id()] = order.destination_rack();
       spawn("moving", [this, &rack, order]() -> Task<> {
+        started_orders_.push_back(order);
         Task<> work = order.stage() ? stage(rack, order) : move(rack, order);
         co_await try_await(std::move(work));
         rack.running.erase(order.id());

@@ -9,8 +9,6 @@ for closed, and forgets what it has sent. It still answers, with an empty list, 
 control: the drain lasts only seconds.
 """
 
-# Open: a staged source that the drain leaves out forgets its pages after five minutes.
-# Breaks: A9
 # Slow: it takes six minutes.
 
 import time

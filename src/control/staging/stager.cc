@@ -36,7 +36,7 @@ Names source_racks(const Records& records, const proto::Staging& staging) {
 }
 
 // This is never stored, since the pages outlast a reboot, and count again after an uncordon.
-void note_pages_out_of_reach(const ClusterView& cluster, const Holders& holders,
+void note_pages_out_of_reach(const ClusterView& cluster, const StagedHosts& holders,
                              DrainRecord& staging) {
   const StagedRacks racks(cluster.records, staging);
   for (proto::StagedGuest& guest : *staging.mutable_staging()->mutable_guests()) {

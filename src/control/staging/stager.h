@@ -2,8 +2,8 @@
 
 #include "control/drain/forecast.h"
 #include "control/drain/plan.h"
-#include "control/staging/holders.h"
 #include "control/staging/passes.h"
+#include "control/staging/staged_hosts.h"
 
 namespace gangway::control {
 
@@ -48,7 +48,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
   const std::function<OtherDrains()> others_;
   const Time began_ = now();
   Passes passes_{cluster_};
-  Holders holders_{cluster_};
+  StagedHosts holders_{cluster_};
   SoleTask task_;  // all of the above, so that no two write at once
   uint32_t planned_round_ = 0;
   int plans_ = 0;               // of that round

@@ -7,9 +7,9 @@ namespace gangway::control {
 
 // Follows whose pages each host has for one staging, by asking them. It has them erase the pages of
 // a guest that has been isolated since. Nothing of it is stored. Loop only.
-class Holders {
+class StagedHosts {
  public:
-  explicit Holders(ClusterView& cluster) : cluster_(cluster) {}
+  explicit StagedHosts(ClusterView& cluster) : cluster_(cluster) {}
 
   void ask_again(const std::string& host);  // its last answer is out of date
   bool is_review_due(const proto::Staging& staging) const;

@@ -1,4 +1,4 @@
-#include "control/staging/holders.h"
+#include "control/staging/staged_hosts.h"
 
 #include "ledger/rules/fetches.h"
 #include "ledger/rules/staging.h"
@@ -31,12 +31,12 @@ const proto::GuestRecord* find_guest(const Records& records, const proto::Staged
 
 }  // namespace
 
-void Holders::ask_again(const std::string& host) {
+void StagedHosts::ask_again(const std::string& host) {
   hosts_[host].outdated = now();
   hosts_[host].failures = 0;
 }
 
-Names Holders::live_hosts(const proto::Staging& staging) const {
+Names StagedHosts::live_hosts(const proto::Staging& staging) const {
   Names hosts;
   for (const std::string& rack : staging.entered()) {
     for (const std::string& host : cluster_.records.hosts_in(rack)) {
@@ -46,41 +46,41 @@ Names Holders::live_hosts(const proto::Staging& staging) const {
   return hosts;
 }
 
-bool Holders::is_current(const std::string& host) const {
+bool StagedHosts::is_current(const std::string& host) const {
   const Host& known = value_at(hosts_, host);
   return known.incarnation == cluster_.racks.health(host).incarnation &&
          known.answered > known.outdated;
 }
 
-bool Holders::is_withdrawn(const proto::StagedOwner& owner) const {
+bool StagedHosts::is_withdrawn(const proto::StagedOwner& owner) const {
   const proto::GuestRecord* guest = find_guest(cluster_.records, owner);
   return guest != nullptr && guest->definition().isolated() &&
          ledger::dedup_domain_of(guest->definition()) != owner.dedup_domain();
 }
 
-bool Holders::needs_review(const std::string& host) const {
+bool StagedHosts::needs_review(const std::string& host) const {
   return !is_current(host) ||
          std::ranges::any_of(value_at(hosts_, host).list.guests(),
                              [&](const auto& guest) { return is_withdrawn(guest.owner()); });
 }
 
-bool Holders::is_due(const std::string& host) const {
+bool StagedHosts::is_due(const std::string& host) const {
   const Host& known = value_at(hosts_, host);
   return now() >= known.asked + kReviewEvery ||
          (now() >= known.asked + kRetry * known.failures && needs_review(host));
 }
 
-bool Holders::is_review_due(const proto::Staging& staging) const {
-  return std::ranges::any_of(live_hosts(staging), std::bind_front(&Holders::is_due, this));
+bool StagedHosts::is_review_due(const proto::Staging& staging) const {
+  return std::ranges::any_of(live_hosts(staging), std::bind_front(&StagedHosts::is_due, this));
 }
 
-bool Holders::is_awaited(const proto::Staging& staging) const {
+bool StagedHosts::is_awaited(const proto::Staging& staging) const {
   return std::ranges::any_of(live_hosts(staging), [&](const std::string& host) {
     return value_at(hosts_, host).failures < kAwaitedTries && needs_review(host);
   });
 }
 
-Task<> Holders::review(proto::DrainRecord record) {
+Task<> StagedHosts::review(proto::DrainRecord record) {
   const Time asked = now();
   std::map<std::string, proto::ReviewStaged> requests;
   std::map<std::string, uint64_t> daemons;
@@ -125,7 +125,7 @@ Task<> Holders::review(proto::DrainRecord record) {
   cluster_.term.wake();
 }
 
-std::string Holders::why_not_held(const proto::StagedGuest& guest) const {
+std::string StagedHosts::why_not_held(const proto::StagedGuest& guest) const {
   const std::string& host = guest.destination();
   const proto::GuestRecord* present = cluster_.records.guest(guest.guest());
   if (present != nullptr && ledger::dedup_domain_of(present->definition()) != guest.dedup_domain())

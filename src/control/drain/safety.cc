@@ -62,6 +62,19 @@ Names hosts_with_spare_copies(const ClusterView& cluster, const proto::DrainReco
   return sources;
 }
 
+// Those moves start on hosts that are empty, and so may have been called safe already.
+std::string why_definitions_matter(const Records& records, const proto::DrainRecord& drain) {
+  for (const std::string& id : records.open_drains()) {
+    const proto::DrainRecord& other = *records.ledger.drains.find(id);
+    if (id == drain.gang().id() || !other.moves_definitions()) continue;
+    for (const std::string& host : records.hosts_in(other)) {
+      if (records.covers(drain, host))
+        return fmt::format("drain {} is to move the definitions of {}", id, host);
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 std::map<std::string, etcd::Revision> last_emptied(const Records& records) {
@@ -123,6 +136,7 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
   if (const auto what = awaited_nova_task(cluster.records, drain, evidence);
       reason.empty() && !what.empty())
     reason = "it waits for " + what;
+  if (reason.empty()) reason = why_definitions_matter(cluster.records, drain);
   if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.survey.began) : reason;
 }

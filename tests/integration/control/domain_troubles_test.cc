@@ -231,6 +231,21 @@ TEST_F(DomainsTest, OnlyLibvirtStartsOrStopsADomain) {
   });
 }
 
+TEST_F(DomainsTest, AHostIsNotSafeWhileALaterDrainMayMoveItsDefinitions) {
+  test([&]() -> Task<> {
+    const api::Drain first = co_await drain(kSource, "r2");
+    EXPECT_TRUE(first.safe_to_switch_off());
+    proto::DrainRecord later;
+    later.mutable_gang()->set_id("d-later");
+    later.set_state(proto::DrainRecord::PAUSED);
+    later.set_cap_bits_per_second(kDefaultCap);
+    later.set_moves_definitions(true);
+    for (const char* rack : {"r1", "r3"}) later.add_places(rack);  // r1's guests keep it open
+    co_await store_.put(control_->ledger.drains.key("d-later"), later.SerializeAsString());
+    EXPECT_THAT((co_await finish(first)).not_safe_because(), testing::HasSubstr("d-later"));
+  });
+}
+
 TEST_F(DomainsTest, AnOldDrainDoesNotShowThatASilentHostIsEmpty) {
   test([&]() -> Task<> {
     EXPECT_TRUE((co_await drain(kSource, "r2")).safe_to_switch_off());

@@ -91,8 +91,6 @@ def service_of(site, host):
 
 def strike(site, fault, name):
     """Proves that it has ended what it should. Returns the function that mends it."""
-    programs = {"nova-compute": "nova.cmd.compute", "libvirtd": "libvirtd", "gangwayd": "gangwayd"}
-    names_of = lambda pid: [Path(word).name for word in " ".join(processes.arguments(pid)).split()]
     # By the host's own folder, so that this does not share a mistake with Site.kill().
     own = site.lab.host(name).libvirt_run
     there = [
@@ -100,12 +98,20 @@ def strike(site, fault, name):
         for pid in processes.descendants(1)
         if libvirt_host.host_of(pid) == name and is_same_file(own, f"/proc/{pid}/root/run")
     ]
-    before = {kind: [p for p in there if word in names_of(p)] for kind, word in programs.items()}
-    assert all(before.values()), before
+    programs = "nova-compute", "libvirtd", "gangwayd"
+    before = {kind: [pid for pid in there if program_of(pid) == kind] for kind in programs}
+    running = lambda: {kind for kind, pids in before.items() if any(map(processes.is_alive, pids))}
+    ran = running()
+    meant = ran if fault == "power" else {fault}
+    assert meant and meant <= ran, before
     mend = _strike(site, fault, name)
-    ended = {kind for kind, pids in before.items() if not any(map(processes.is_alive, pids))}
-    assert ended == (set(programs) if fault == "power" else {fault})
+    assert running() == ran - meant
     return mend
+
+
+def program_of(pid):
+    words = list(processes.arguments(pid)) or [""]
+    return "nova-compute" if "nova.cmd.compute" in " ".join(words) else Path(words[0]).name
 
 
 def is_same_file(path, other):

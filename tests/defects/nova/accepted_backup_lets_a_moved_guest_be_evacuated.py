@@ -7,8 +7,6 @@ although `vm list` shows the guest at the destination, and Nova's migration is s
 Control: the store is not restored.
 """
 
-# Open: after `store accept` nothing ends a migration of Nova's whose source is lost, or guards its guest.
-# Breaks: B1 B5
 # Slow: it starts a cloud of its own.
 
 import contextlib

@@ -7,8 +7,6 @@ The cold migration then shuts the guest off, and fails on the attachment that no
 Control: the cold migration is refused before the move ends.
 """
 
-# Open: the driver's repair gives way to a cold migration, which mends nothing.
-# Breaks: A6 B1
 # Slow: it starts a cloud of its own.
 
 import json

@@ -7,8 +7,6 @@ then refuses each start of the instance, no drain moves it, and neither host is 
 Control: the control hosts return before Nova's own migration.
 """
 
-# Open: a move's record never ends if its instance is back on the source.
-# Breaks: A4 A6 B5
 # Slow: it starts a cloud of its own.
 
 from nova_case import Command, gangway, launch, main, need, say, within

@@ -7,8 +7,6 @@ sees no later order. It gives the instance to the old destination, and deletes i
 Control: nova-compute is not restarted.
 """
 
-# Open: the driver's repair does not notice that the instance was unshelved since.
-# Breaks: B1
 # Slow: it starts a cloud of its own.
 
 from nova_case import Command, launch, main, need, say, within

@@ -7,8 +7,6 @@ instance has any memory. So the instance holds room on two hosts for good.
 Control: the instance is only reset.
 """
 
-# Open: a cold migration that the driver refuses leaves its share in Placement.
-# Breaks: B1
 # Slow: it starts a cloud of its own.
 
 from nova_case import Command, launch, main, need

@@ -7,8 +7,6 @@ It gives the instance to the move's destination, and deletes its port's binding.
 Control: the shelving comes after the move has ended.
 """
 
-# Open: the driver's repair does not notice that the instance was unshelved since.
-# Breaks: B1
 # Slow: it starts a cloud of its own, and its set-up is a race.
 
 import time

@@ -6,8 +6,6 @@ ones, and the coordinator closes its record once the task has gone. So nobody me
 Control: nova-compute is not restarted.
 """
 
-# Open: nobody finishes the rollback of a failed preparation after a restart.
-# Breaks: B1 B5
 # Slow: it starts a cloud of its own.
 
 import time

@@ -8,8 +8,6 @@ guest. `Records.settle` gives way to that later migration, and so mends nothing.
 Control: the instance is only reset.
 """
 
-# Open: Nova's own live migration is not refused while Gangway moves the instance.
-# Breaks: B1 B4
 # Slow: it starts a cloud of its own.
 
 import contextlib

@@ -7,8 +7,6 @@ So the guest runs on, and keeps the task, for which Nova refuses to stop or to m
 Control: nova-compute is not restarted.
 """
 
-# Open: an order that waits at the driver's gate is lost in a restart, and its task stays.
-# Breaks: B1 B5
 # Slow: it starts a cloud of its own.
 
 import time

@@ -80,8 +80,10 @@ void Watchdog::store_stall() {
   stall.set_stalled_ms(stalled / 1ms);
   stall.set_commits(count_commits());
   etcd::Transaction transaction;
-  stalls.put(transaction, state_.id(), stalls.revision(state_.id()), stall);
-  const auto write = [this, transaction]() -> Task<> { co_await cluster_.term.write(transaction); };
+  stalls.renew(transaction, state_.id(), stall);
+  const auto write = [this, transaction]() -> Task<> {
+    co_await try_await(cluster_.term.write(transaction));  // a later step stores it again
+  };
   state_.start_task("storing the stall of drain " + state_.id(),
                     storing_.run(kLookInterval, write));
 }

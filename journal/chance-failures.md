@@ -248,4 +248,4 @@ We ran the test on two cores beside 24 busy loops, and sampled how long the loop
 | at the usual priority | 1.1, 1.2 and 1.8 s | 3.9 s |
 | at nice -20 | 0.1 s | 3.1 s, as on idle cores |
 
-The abort itself did not recur in those runs. The test keeps its delays and still allows no abort, and a slow access on the loop would block that as before.
+The abort itself did not recur in those runs. The test keeps its delays and still allows no abort. It now also fails for any delayed call on the loop's thread.

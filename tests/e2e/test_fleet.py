@@ -51,6 +51,9 @@ def test_all_domains_move_although_storage_is_slow_and_other_hosts_hang(lab):
             stack.enter_context(traced(lab.hosts()[host]["pid"], lab.folder / host, *slow))
         lab.drain("r01")
     assert "(DELAYED)" in (lab.folder / "r02-h01").read_text()
+    for host in ("r02-h01", "r02-h02"):
+        on_its_loop = rf"(?m)^{lab.hosts()[host]['pid']} .*\(DELAYED\)"
+        assert not re.findall(on_its_loop, (lab.folder / host).read_text())
     assert {vm["host"] for vm in lab.vms().values()} <= {"r02-h01", "r02-h02"}
     report = json.loads(lab.gangway("drains", "report", "--json").stdout)
     assert report["drain"]["moves"]["aborted"] == 0

@@ -10,7 +10,10 @@ from harness import BIN
 @pytest.mark.parametrize(
     "options",
     [
+        pytest.param("--domains --seed 40006277", id="autostart"),
+        pytest.param("--domains --staging --seed 40011179", id="checkpoints"),
         pytest.param("--domains --staging --seed 40019223", id="resends"),
+        pytest.param("--domains --staging --seed 40021198", id="autostart with a staging"),
         pytest.param("--domains --unreadable --seed 40023952", id="resends with no staging"),
     ],
 )

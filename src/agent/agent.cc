@@ -12,6 +12,7 @@
 #include "agent/survey.h"
 #include "agent/unmanaged_libvirt.h"
 #include "base/lists.h"
+#include "ledger/rules/answers.h"
 #include "ledger/rules/domains.h"
 #include "replication/service.h"
 
@@ -143,9 +144,12 @@ void Agent::route(net::Router& router) {
   });
   if (!domains_) {
     router.on<proto::AskLibvirtOnHost>(
-        Allow::kOwnRack, [this](auto&, Call& call) -> Task<proto::LibvirtAnswer> {
+        Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::LibvirtAnswer> {
           member_.require_leader(call);
-          co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
+          proto::LibvirtAnswer reply = list_unmanaged_domains(settings_.unmanaged_libvirt);
+          reply.set_host(member_.name());
+          ledger::sign_answer(request.question(), settings_.answer_key, reply);
+          co_return reply;
         });
   }
   router.on<proto::AskLastWorkOnHost>(

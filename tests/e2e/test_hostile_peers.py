@@ -528,6 +528,9 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
         body = message_types()["Fetch"](
             gang="unheard-of", fingerprints=range(100_000)
         ).SerializeToString()
+        # A daemon stops reading a connection whose calls wait. That one stays open, and the next
+        # adds to it. To wait for each in turn would outlast the drain.
+        peer.socket.settimeout(0.5)
         for _ in range(40):
             peer.send("Fetch", body)
 

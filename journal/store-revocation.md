@@ -17,7 +17,8 @@ The list names those who may stay, so a member gains nothing by hiding its certi
 
 - The honest members restart together, about 2 s after they get the list, and the store stops for an election. Of three, both are then needed.
 - Revoking a control host's superseded certificate restarts each member in turn, 4 s apart. So does letting a member in again. A leader first hands its lead on.
+- Revoking the old certificate of a member that is off shuts it out, since nobody has seen its new one. That stopped the store for 6 s.
 - A member whose disk is full does not start again until it has room.
 - Each supervisor makes a handshake with each other every 10 s.
 
-**What it does not cover.** A site's own etcd has no supervisor. A stolen certificate that no member has ever used is refused only at its next connection. What a hostile member wrote before it was revoked stays written.
+**What it does not cover.** A site's own etcd has no supervisor. A stolen certificate that no member has ever used is refused only at its next connection. Nor is a learner shut out that `store.members` lacks and that has never shown a certificate. What a hostile member wrote before it was revoked stays written.

@@ -9,6 +9,7 @@ Cause: hostile. State: partly fixed.
 **What that left.** The fingerprints, while a drain may enter the rack. For tenants that share pages no fix is possible: a destination must learn that a neighbour has a page, in order not to pull it.
 An isolated tenant's could have a key of their own. But each host that runs one of its guests needs that key, and a host names its own domains' tenants, so it would get the key by asking. Administrators would have to choose each tenant's hosts first, which was not built.
 **The second fix.** An isolated guest that already runs in a rack is in no index, and answers no search for samples. Its tenant's arriving guests therefore pull pages that it has, once for each rack.
+A destination's daemon that restarts no longer finds pages in isolated guests that have arrived. A tester saw 2,991 counted resends for that, against 1.
 **What is still left.** The fingerprints and samples of isolated guests that move. Two ways were examined:
 - Keeping those out of the index too. That is what `--dedup host` does, and with it a page crosses once for each destination, against promise 5. So the tenant would need one destination in each rack.
   That refuses a tenant which is larger than a host, or whose guests must be apart, and a redirect would still send pages again.

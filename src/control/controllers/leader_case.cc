@@ -6,7 +6,8 @@
 namespace gangway::control {
 namespace {
 
-constexpr size_t kMaxHonestElections = 3;  // within LeaderCase::kPatience
+constexpr size_t kMaxHonestElections = 3;      // within LeaderCase::kPatience
+constexpr Duration kAnswersNoticeWithin = 1s;  // in a drain, a leader confirms every 400 ms
 
 }  // namespace
 
@@ -31,6 +32,13 @@ std::optional<LeaderCase::Charge> LeaderCase::judge(const Stall& stall, Time now
   }
   charged_at_ = now;
   return charge;
+}
+
+bool LeaderCase::has_lost_leader(bool is_reachable, int64_t notice, Time now) {
+  if (is_reachable) reached_term_ = term_;
+  if (std::exchange(notice_, notice) != notice) noticed_at_ = now;
+  return (!is_reachable && reached_term_ == term_) ||
+         (notice != 0 && now >= noticed_at_ + kAnswersNoticeWithin);
 }
 
 // The honest hosts take the office back each time, so the present leader may be one of them.

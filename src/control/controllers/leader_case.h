@@ -29,12 +29,18 @@ class LeaderCase {
 
   void note_leader(const std::string& host, int64_t term, Time now);
   std::optional<Charge> judge(const Stall& stall, Time now);
+  // Whether the leader seems dead: it has hung up on the coordinator, or leaves a takeover notice
+  // unanswered. `notice` is the revision of that, or 0. Call it at each step.
+  bool has_lost_leader(bool is_reachable, int64_t notice, Time now);
 
  private:
   std::string most_elected() const;
 
   std::string leader_;
   int64_t term_ = 0;
+  int64_t reached_term_ = 0;
+  int64_t notice_ = 0;
+  Time noticed_at_;
   std::deque<std::pair<Time, std::string>> elections_;  // within kPatience
   Time charged_at_ = Time::min();
   Time charged_with_orders_at_ = Time::min();

@@ -28,20 +28,25 @@ void LeaderJudge::step() {
   for (const auto& [name, leader] : cluster_.ledger.leaders.all()) {
     Rack& rack = racks_[name];
     rack.facts.note_leader(leader.record.host(), leader.revision, now());
-    if (!rack.action.is_due()) continue;
-    const auto start = [&](std::function<Task<>()> body) {
-      cluster_.term.start("judging the leader of rack " + name,
-                          rack.action.run(RackLinks::kTimeout, std::move(body)));
-    };
-    if (cluster_.ledger.bars.find(name) != nullptr &&
-        (cluster_.records.open_drains().empty() || cluster_.racks.silent().contains(name))) {
-      start([this, name] { return lift_bar(name); });
-    } else if (longest > 0s) {
+    const bool is_lost = rack.facts.has_lost_leader(
+        cluster_.racks.reachable(name), cluster_.ledger.takeover_notices.revision(name), now());
+    const proto::BarredLeader* barred = cluster_.ledger.bars.find(name);
+    // The barred host may be the only one that can take over.
+    if (barred != nullptr && (cluster_.records.open_drains().empty() ||
+                              (is_lost && barred->host() != leader.record.host()) ||
+                              (rack.deposing.is_due() && cluster_.racks.silent().contains(name)))) {
+      if (!rack.lifting.is_due()) continue;
+      cluster_.term.start("lifting the bar in rack " + name,
+                          rack.lifting.run(0s, [this, name] { return lift_bar(name); }));
+    } else if (longest > 0s && rack.deposing.is_due()) {
       const LeaderCase::Stall stall{
           longest, value_at(stalled_orders, name),
           std::ranges::any_of(cluster_.records.hosts_in(name), is_missing)};
-      if (const auto charge = rack.facts.judge(stall, now()))
-        start([this, name, charge] { return depose(name, *charge); });
+      const auto charge = rack.facts.judge(stall, now());
+      if (!charge) continue;
+      const auto act = [this, name, charge] { return depose(name, *charge); };
+      cluster_.term.start("judging the leader of rack " + name,
+                          rack.deposing.run(RackLinks::kTimeout, act));
     }
   }
 }

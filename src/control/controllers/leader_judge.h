@@ -22,7 +22,7 @@ class LeaderJudge {
  private:
   struct Rack {
     LeaderCase facts;
-    SoleTask action;
+    SoleTask deposing, lifting;
   };
 
   Task<> depose(std::string rack, LeaderCase::Charge charge);

@@ -62,7 +62,8 @@ bool Admissions::is_any_revoked() {
 Admissions::Verdict Admissions::verdict() {
   Verdict verdict;
   const auto listed = std::views::keys(settings_.members);
-  std::set<std::string> names(listed.begin(), listed.end());
+  std::set<std::string> names = voters_;
+  names.insert(listed.begin(), listed.end());
   for (const Certificate& each : shown_) {
     names.insert(each.name);
     if (credentials_.is_revoked({.serial = each.serial})) verdict.revoked.insert(each.serial);

@@ -27,6 +27,8 @@ class Admissions {
   Task<Verdict> decide();
   // Learns the certificates of new members at once, and of the others now and then.
   Task<> look_around();
+  // etcd's. One that store.members lacks may never have shown a certificate.
+  void note_voters(std::set<std::string> names) { voters_ = std::move(names); }
   // Whether a host is known that store.members lacks. It counts for as long as it has a seat.
   bool knows_unlisted() const;
   void forget_unlisted();
@@ -53,6 +55,7 @@ class Admissions {
   std::vector<Certificate> shown_;  // the latest last
   std::vector<Certificate> saved_;
   std::set<std::string> refused_;  // they have last shown a revoked one, which may not be in shown_
+  std::set<std::string> voters_;
   bool is_any_revoked_ = false;
   Time next_round_{};
 };

@@ -128,6 +128,7 @@ class Supervisor {
 
   Task<> restart() {
     const uint64_t state_id = state_id_;
+    admissions_.note_voters(files_.voters());
     admit(co_await admissions_.decide());
     co_await check_no_other_store_runs();
     if (state_id != state_id_) co_return;
@@ -207,7 +208,9 @@ class Supervisor {
   Task<> note_voters() {
     const uint64_t state_id = state_id_;
     const std::set<std::string> voters = co_await membership_.voters_of_own_member();
-    if (state_id == state_id_) files_.note_voters(voters);
+    if (state_id != state_id_) co_return;
+    admissions_.note_voters(voters);
+    files_.note_voters(voters);
   }
 
   Task<> follow_revocations() {

@@ -6,7 +6,7 @@ import os
 import sys
 
 from common import lab_up
-from harness import scenario, vms
+from harness import scenario, vms, wait_for
 from hostile import judge
 from test_hostile_peers import (
     BANK,
@@ -21,17 +21,32 @@ from test_hostile_peers import (
 
 
 def main():
-    families = vms(count=1, **STILL), vms("bank", count=1, rack="r02", **BANK)
+    families = (
+        vms(count=1, **STILL),
+        vms("bank", count=2, rack="r02", **BANK),
+        vms("shop", count=2, rack="r02", **STILL),
+    )
     with lab_up(scenario(*families, hosts=(1, 2)), "--loopback") as lab:
-        drain, holder = start_slow_drain(lab), lab.vms()["bank-0001"]["host"]
-        contents, gang = listing_of(lab, thief_in(lab, "r02"), holder, drain, shards=1024)
-        listed = [*contents.resident, *contents.stored]
-        guesses = digests_of(lab, "bank-0001")
+        drain, guests, thief = start_slow_drain(lab), lab.vms(), thief_in(lab, "r02")
+        holder = guests["bank-0001"]["host"]
+        [shop] = [name for name in guests if "shop" in name and guests[name]["host"] == holder]
+
+        def count_confirmed(guesses, domain, contents, gang):
+            seed, mask = seed_of(gang, domain), (1 << 8 * gang.fingerprint_bytes) - 1
+            listed = {each & mask for each in (*contents.resident, *contents.stored)}
+            return len({xxh3(each, seed) & mask for each in guesses} & listed)
+
+        def whole_listing():
+            """It shows the guest beside it that is not isolated, so the attack itself works."""
+            contents, gang = listing_of(lab, thief, holder, drain, shards=1024)
+            works = count_confirmed(digests_of(lab, shop), "", contents, gang) > 2
+            return works and contents.shards == 1024 and not contents.loading and (contents, gang)
+
+        listing, guesses = wait_for(whole_listing), digests_of(lab, "bank-0001")
     if "control" in sys.argv:
         guesses = [os.urandom(32) for _ in guesses]
-    seed, mask = seed_of(gang, "tenant bank"), (1 << 8 * gang.fingerprint_bytes) - 1
-    confirmed = {xxh3(each, seed) & mask for each in guesses} & {each & mask for each in listed}
-    return len(confirmed) > 2, f"{len(confirmed)} guesses were confirmed"
+    confirmed = count_confirmed(guesses, "tenant bank", *listing)
+    return confirmed > 2, f"{confirmed} guesses were confirmed"
 
 
 judge(main)

@@ -54,6 +54,28 @@ TEST(Supervisor, ARevokedMemberIsCutOffUntilItHasANewCertificate) {
   });
 }
 
+// As after an upgrade from a release that kept no certificates.
+TEST(Supervisor, ARevokedMemberThatIsUnlistedAndUnknownIsCutOff) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    Client &honest = cluster.connect(0), &thief = client_of_last(cluster);
+    co_await thief.transact({.writes = {{"key", "before"}}}, 60s);
+    const std::vector<int> others{0, 1};
+    for (const int member : others) {
+      cluster.kill(member);
+      remove(cluster.disk(member) / "store/shown.pem");
+    }
+    cluster.authority().revoke("c2");
+    Members left = cluster.members();
+    left.erase("c2");
+    for (const int member : others) cluster.start(member, "", left);
+    EXPECT_TRUE(co_await come_to_shut_out(cluster, others));
+    co_await honest.transact({.writes = {{"key", "after"}}}, 120s);
+    EXPECT_TRUE(co_await try_await(thief.transact({.writes = {{"forged", ""}}}, 3s)));
+  });
+}
+
 TEST(Supervisor, TheConnectionsOfASupersededCertificateEnd) {
   StoreCluster cluster(1);
   run([&]() -> Task<> {

@@ -38,5 +38,15 @@ TEST(LeaderCase, BlamesTwoLeadersForStalledOrdersBeforeTheDrainGivesUp) {
   EXPECT_EQ(charged, (std::vector<Duration>{48s, 96s}));
 }
 
+TEST(LeaderCase, TellsADeadLeaderFromANewOneAndFromOneThatAnswersNotices) {
+  LeaderCase facts;
+  facts.note_leader("a", 1, kStart);
+  EXPECT_FALSE(facts.has_lost_leader(false, 0, kStart));
+  EXPECT_FALSE(facts.has_lost_leader(true, 7, kStart));
+  EXPECT_FALSE(facts.has_lost_leader(true, 8, kStart + 1s));
+  EXPECT_TRUE(facts.has_lost_leader(true, 8, kStart + 2s));
+  EXPECT_TRUE(facts.has_lost_leader(false, 0, kStart + 2s));
+}
+
 }  // namespace
 }  // namespace gangway::control

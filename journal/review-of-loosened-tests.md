@@ -1,6 +1,6 @@
 # Which tests and promises are still weaker than they were?
 
-An independent review read each change of a test, the lab or the manual in `8446fa29..1297c979`. It also compared today's tests with what earlier reviews had found weaker,
+An independent review read each change of a test, the lab or the manual in `8446fa29..e724311c`. It also compared today's tests with what earlier reviews had found weaker,
 and read the ranges before 0.2.0 that none had covered. It ran nothing. **The verdicts here are model-labelled.**
 
 ## Weaker since 8446fa29
@@ -9,8 +9,7 @@ and read the ranges before 0.2.0 that none had covered. It ran nothing. **The ve
 |---|---|---|
 | Promise 5 | A staged page that was erased for room, or for another guest's isolation, may cross again with no failure | `StagingWithLittleRoom` expects `NO_DISK` and no resend. A neighbour's outdated page outlasts a withdrawal |
 | `GANGWAY_HOST` | It no longer promises where the guest is now | The old words, and a late hook after a `virsh migrate` that must name the guest's host |
-| `docs/security.md` | "Gangway acts on no list" has gone | The old words |
-| `host_tests_a_guessed_page.py` | Any empty answer passes | A guest of the same host, not isolated, must be listed, and all 1,024 shards covered |
+| `test_a_hostile_host_cannot_exhaust_a_daemons_memory` | More calls wait at once, but a connection that blocks for 0.5 s sends no more. Nothing demands the old volume | All 30 connections send at once. Each sends its 40 calls, or the daemon closes it |
 | `RecoveryTest.OnceAHostWasOut…` | Its rule is stricter, but no host reboots, and any rack may be named | A case with a reboot, and exactly `r2` |
 | `Servers.OnItsOwnHostKeepADomainThere` | Another server is given only by its address | A case with a name |
 
@@ -34,6 +33,7 @@ The other changes are as strict or stricter. The test of slow storage now gives 
 
 ## Restored
 
+- `host_tests_a_guessed_page.py` passed on any empty answer. It now needs a whole list that shows another guest. `docs/security.md` says again that Gangway acts on no list.
 - `test_known_seeds.py` had lost three seeds, whose two nearest scripts CI does not run. All five must pass now.
 - `test_domain_settling.py` is stricter than in 0.2.0: each case is fenced, and none is expected to fail. The test itself now names the last file.
 - The rebooted winner's autostart, `vm settle --on` after a new store, the returned domain's autostart, and an award's outcome in the simulator are asserted again.

@@ -254,4 +254,4 @@ The abort itself did not recur in those runs. The test keeps its delays and stil
 
 `test_a_hostile_host_cannot_exhaust_a_daemons_memory` took 261 s in place of 22, by when its drain had ended. Its victim logged no disconnection in that time, so it stayed under its limit.
 It reads no more from a connection while that one's calls wait, for 4 s each time. Two such waits on each of 30 connections make up the difference.
-The test now leaves a blocked connection open and begins the next, so more calls wait at once than before. Its assertions are unchanged.
+The test now sends the same calls on all 30 connections at once. Its assertions are unchanged.

@@ -13,6 +13,7 @@ import random
 import re
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -528,18 +529,21 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
         body = message_types()["Fetch"](
             gang="unheard-of", fingerprints=range(100_000)
         ).SerializeToString()
-        # A daemon stops reading a connection whose calls wait. That one stays open, and the next
-        # adds to it. To wait for each in turn would outlast the drain.
-        peer.socket.settimeout(0.5)
         for _ in range(40):
             peer.send("Fetch", body)
 
+    def connect_for(attack):
+        with contextlib.suppress(OSError):
+            peers.append(peer := Peer(lab, thief, victim))
+            attack(peer)
+
     peers = []
-    for attack in (unfinished_messages, swelling_message, waiting_calls):
+    for attack in (unfinished_messages, swelling_message):
         for _ in range(30):  # about a gigabyte
-            with contextlib.suppress(OSError):
-                peers.append(Peer(lab, thief, victim))
-                attack(peers[-1])
+            connect_for(attack)
+    # A daemon reads slowly from a connection whose calls wait. In turn, they would outlast the drain.
+    with ThreadPoolExecutor(30) as pool:
+        list(pool.map(connect_for, [waiting_calls] * 30))
     status = Path(f"/proc/{lab.hosts()[victim]['pid']}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 256 * MIB
     assert f"disconnecting {thief}" in lab.layout.host(victim).log.read_text()

@@ -10,7 +10,7 @@ from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects, utils
-from nova.compute import task_states, vm_states
+from nova.compute import task_states
 from nova.conf import CONF
 from nova.console import serial
 from nova.virt import event as events
@@ -21,11 +21,12 @@ from oslo_config import cfg
 
 from . import history, peers
 from .admission import Admission
-from .agent import VERSION, Agent, AgentError, Claim, persist
+from .agent import Agent, AgentError, Claim, persist
 from .departure import Departure, logging_failure
+from .finisher import Finisher
 from .gate import Gate
 from .notes import Notes
-from .records import Records
+from .records import Records, settle
 
 CONF.register_opt(
     cfg.StrOpt("directory", default="/var/lib/gangway-nova", help="gangwayd's nova.directory."),
@@ -46,7 +47,6 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         self._departures: list[Departure] = []
         self._migrating: set[Claim] = set()  # from their preparation on
         self._spent: list[str] = []  # instances whose claims gangwayd has yet to end
-        self._finishing: set[str] = set()
         self._lost_tasks: dict[str, str] = {}  # by instance: its order may have gone with a restart
 
     def _departures_of(self, uuid: str) -> list[Departure]:
@@ -95,7 +95,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         peers.answer_questions(manager)
         for each in self._departures:
             utils.spawn(self._resume, each, each in noted, init_instance)
-        utils.spawn(self._poll, self._host.get_hostname())
+        utils.spawn(Finisher(manager, agent).poll, self._host.get_hostname())
 
     def _resume(self, departure: Departure, is_noted: bool, init: Callable[..., None]) -> None:
         while not self._has_started():
@@ -143,15 +143,14 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             if claim not in self._migrating:  # it was Nova's own after all
                 raise
             # A destination that dies while it prepares leaves an attachment, which fails each retry.
-            persist(f"settle the records of {instance.uuid}", lambda: self._settle(claim, "error"))
+            persist(
+                f"settle the records of {instance.uuid}",
+                lambda: settle(self._manager, instance.uuid, migration.uuid, "error"),
+            )
             self._spend(claim)
             raise
         finally:
             self._migrating.discard(claim)
-
-    def _settle(self, claim: Claim, status: str) -> None:
-        records = Records(self._manager, claim.instance, claim.migration)
-        utils.synchronized(claim.instance)(records.settle)(status)
 
     def live_migration(
         self,
@@ -317,62 +316,22 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             _log.warning("Gangway cannot bring %s here now: %s", instance.uuid, error)
         return prepared
 
-    def _poll(self, node: str) -> None:
-        limit = CONF.max_concurrent_live_migrations
-        about = {"host": CONF.host, "node": node, "max_concurrent_live_migrations": limit}
-        while True:
-            reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
-            for order in reply["finish"]:
-                self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
-            for uuid in reply.get("deleted", ()):
-                self._begin(self._end_deleted, uuid)
-            time.sleep(_POLL_SECONDS)
+    def detach_volume(
+        self,
+        context: contexts.RequestContext,
+        connection_info: dict[str, Any],
+        instance: objects.Instance,
+        mountpoint: str,
+        encryption: Any = None,
+    ) -> None:
+        """A rollback must not edit the definition that a move has brought here.
 
-    def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
-        """One at a time for each instance. gangwayd asks again until it has been done."""
-
-        def run() -> None:
-            with logging_failure(f"finish with {uuid}"):
-                work(uuid, *rest)
-            self._finishing.remove(uuid)
-
-        if uuid not in self._finishing:
-            self._finishing.add(uuid)
-            utils.spawn(run)
-
-    def _end_deleted(self, uuid: str) -> None:
-        """Nova tells no host of a deletion while it takes the instance's host for dead."""
-        context = contexts.get_admin_context(read_deleted="yes")
-
-        def end() -> None:
-            instance = history.find_instance(context, uuid)
-            if not instance:  # its rows have been archived
-                self._host.get_guest(objects.Instance(uuid=uuid)).poweroff()
-            elif instance.deleted:
-                self._manager._shutdown_instance(
-                    context,
-                    instance,
-                    instance.get_bdms(),
-                    notify=False,
-                    try_deallocate_networks=False,
-                )
-            elif instance.vm_state == vm_states.SOFT_DELETED and not instance.task_state:
-                self.power_off(instance)
-
-        utils.synchronized(uuid)(end)()
-
-    def _finish(self, uuid: str, migration: str, outcome: str) -> None:
-        """Ends a migration whose source cannot."""
-        context = contexts.get_admin_context()
-        with logging_failure(f"undo the preparation for {uuid}"):
-            instance = history.find_instance(context, uuid)
-            is_open = instance and instance.host != CONF.host and history.unfinished(uuid=migration)
-            if outcome == "stayed" and is_open and instance.task_state == task_states.MIGRATING:
-                volumes = self._manager._get_instance_block_device_info(context, instance)
-                self.post_live_migration(context, instance, volumes)  # only disconnects them
-                self.unplug_vifs(instance, instance.get_network_info())
-        status = "completed" if outcome == "moved" else "error"
-        self._settle(Claim(self._agent, uuid, migration), status)
+        gangwayd would take that for an administrator's change, and keep the domain.
+        """
+        if instance.host == CONF.host:
+            super().detach_volume(context, connection_info, instance, mountpoint, encryption)
+        else:
+            self._disconnect_volume(context, connection_info, instance, encryption=encryption)
 
     # ---- Against a second copy
 

@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from nova import context as contexts
-from nova import exception, objects, utils
+from nova import exception, objects
 from nova.compute.manager import ComputeManager
 
 from . import entries, history, peers
 from .agent import persist
-from .records import Records
+from .records import Records, settle
 
 _log = logging.getLogger(__name__)
 
@@ -112,11 +112,10 @@ class Gate:
 
     def _write_off(self, instance: objects.Instance, migration: str) -> None:
         _log.warning("Refusing a migration of %s, which has crossed a move", instance.uuid)
-
-        def settle() -> None:
-            Records(self.manager, instance.uuid, migration).settle("error")
-
-        persist(f"write off migration {migration}", utils.synchronized(instance.uuid)(settle))
+        persist(
+            f"write off {migration}",
+            lambda: settle(self.manager, instance.uuid, migration, "error"),
+        )
 
     def _leave_cell(self, order: _Order, instance: objects.Instance) -> Any:
         self.refuse_second_copy(instance)

@@ -11,7 +11,7 @@ import contextlib
 from typing import Any
 
 from nova import context as contexts
-from nova import exception, objects
+from nova import exception, objects, utils
 from nova.compute import task_states, vm_states
 from nova.compute.manager import ComputeManager
 from nova.network import neutron
@@ -30,6 +30,11 @@ _CONDUCTORS_SECONDS = 120  # to give a migration to its source, or to fail it
 
 class _Overtaken(Exception):
     """A later order looks after the instance's records itself."""
+
+
+def settle(manager: ComputeManager, instance: str, migration: str, status: str) -> None:
+    """Under Nova's lock of the instance."""
+    utils.synchronized(instance)(lambda: Records(manager, instance, migration).settle(status))()
 
 
 class Records:

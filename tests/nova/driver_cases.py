@@ -190,6 +190,13 @@ def test_a_late_repair_leaves_an_instance_that_was_unshelved_on_its_source(nova)
     assert (nova.instance().host, nova.neutron.bindings) == ("here", {"here": "ACTIVE"})
 
 
+@pytest.mark.parametrize("host", ["here", "source"])
+def test_a_rollback_does_not_edit_the_definition_that_a_move_has_brought(nova, host):
+    nova.driver.detach_volume(nova.context, {}, nova.change(host=host), "/dev/vdb")
+    assert nova.own.detach_volume.called == (host == "here")
+    assert nova.own._disconnect_volume.called == (host == "source")
+
+
 def archive(nova):
     with database.context_manager.writer.using(nova.context) as session:
         for table in ("migrations", "instances"):

@@ -26,7 +26,7 @@ PATIENCE = 60
 OF_LIBVIRT = """
     init_host destroy power_off rescue _hard_reboot instance_exists migrate_disk_and_power_off
     post_live_migration post_live_migration_at_source delete_instance_files unplug_vifs
-    check_can_live_migrate_destination
+    check_can_live_migrate_destination detach_volume _disconnect_volume
 """.split()
 OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGINNINGS]
 OF_MANAGER += """

@@ -1,0 +1,84 @@
+"""Polls gangwayd, and ends the migrations and the deleted guests that the coordinator names."""
+
+import time
+from collections.abc import Callable
+
+from nova import context as contexts
+from nova import objects, utils
+from nova.compute import task_states, vm_states
+from nova.compute.manager import ComputeManager
+from nova.conf import CONF
+
+from . import history
+from .agent import VERSION, Agent, persist
+from .departure import logging_failure
+from .records import settle
+
+_POLL_SECONDS = 1
+
+
+class Finisher:
+    def __init__(self, manager: ComputeManager, agent: Agent) -> None:
+        self._manager = manager
+        self._driver = manager.driver
+        self._agent = agent
+        self._finishing: set[str] = set()
+
+    def poll(self, node: str) -> None:
+        limit = CONF.max_concurrent_live_migrations
+        about = {"host": CONF.host, "node": node, "max_concurrent_live_migrations": limit}
+        while True:
+            reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
+            for order in reply["finish"]:
+                self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
+            for uuid in reply.get("deleted", ()):
+                self._begin(self._end_deleted, uuid)
+            time.sleep(_POLL_SECONDS)
+
+    def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
+        """One at a time for each instance. gangwayd asks again until it has been done."""
+
+        def run() -> None:
+            with logging_failure(f"finish with {uuid}"):
+                work(uuid, *rest)
+            self._finishing.remove(uuid)
+
+        if uuid not in self._finishing:
+            self._finishing.add(uuid)
+            utils.spawn(run)
+
+    def _end_deleted(self, uuid: str) -> None:
+        """Nova tells no host of a deletion while it takes the instance's host for dead."""
+        context = contexts.get_admin_context(read_deleted="yes")
+
+        def end() -> None:
+            instance = history.find_instance(context, uuid)
+            if not instance:  # its rows have been archived
+                self._driver._host.get_guest(objects.Instance(uuid=uuid)).poweroff()
+            elif instance.deleted:
+                self._manager._shutdown_instance(
+                    context,
+                    instance,
+                    instance.get_bdms(),
+                    notify=False,
+                    try_deallocate_networks=False,
+                )
+            elif instance.vm_state == vm_states.SOFT_DELETED and not instance.task_state:
+                self._driver.power_off(instance)
+
+        utils.synchronized(uuid)(end)()
+
+    def _finish(self, uuid: str, migration: str, outcome: str) -> None:
+        """Ends a migration whose source cannot."""
+        context = contexts.get_admin_context()
+        with logging_failure(f"undo the preparation for {uuid}"):
+            instance = history.find_instance(context, uuid)
+            is_open = instance and instance.host != CONF.host and history.unfinished(uuid=migration)
+            if outcome == "stayed" and is_open and instance.task_state == task_states.MIGRATING:
+                volumes = self._manager._get_instance_block_device_info(context, instance)
+                self._driver.post_live_migration(
+                    context, instance, volumes
+                )  # only disconnects them
+                self._driver.unplug_vifs(instance, instance.get_network_info())
+        status = "completed" if outcome == "moved" else "error"
+        settle(self._manager, uuid, migration, status)

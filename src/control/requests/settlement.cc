@@ -123,10 +123,10 @@ void Settlement::check_no_rival() const {
   }
 }
 
-// The same path may lead to other files there. The move has checked that for its own ends, and an
-// administrator who has defined the domain on a host vouches for that one.
+// The same path may lead to other files there. The move has checked that for its own ends. A
+// definition on another host shows nothing, since it may be of any age.
 Task<> Settlement::check_storage() {
-  if (listing.domains.contains(uuid)) co_return;
+  if (has_latest_definition()) co_return;
   for (const UnsettledMove& move : moves) {
     const auto& stored = move.record.domain().definition().libvirt().needs();
     if (stored.empty() || keeper == move.record.source() || keeper == move.record.destination())

@@ -5,9 +5,6 @@ have shared storage at that path. `check_storage()` takes any definition for the
 the storage is the same. In the control the old definition is gone, and `vm settle` refuses.
 """
 
-# Open: `vm settle` does not compare the storage of a host that has an older definition.
-# Breaks: H5 B4
-
 from faults_lab import Bug, CONTROL, SOURCE, THIRD, attempt, drain_held, last_error, run, starts
 from faults_lab import watch
 from domains import Fleet, disk

@@ -98,10 +98,17 @@ void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& a
     const std::optional<Qcow2Header> header = header_of(path_in(layer));
     const Path next = header.value_or(Qcow2Header()).backing_file;
     const pugi::xml_node stated = layer.child("backingStore"), known = layer_below(layer, next);
-    // It has been flattened. A base that still exists stays, since only the XML may ever have named
-    // it.
-    if (const Path base = path_in(stated);
-        header && next.empty() && !file_id(base) && file_id(base.parent_path())) {
+    // It has been flattened, unless only the XML has ever named its base. Either guess may give the
+    // guest wrong data.
+    if (header && next.empty() && stated.child("source")) {
+      if (const Path base = path_in(stated); file_id(base) || !file_id(base.parent_path())) {
+        throw Error(
+            Error::kInvalid,
+            "{:.200} names no backing file, but the definition gives it {:.200}. If it needs that, "
+            "name it with `qemu-img rebase -u`. If it has been flattened, first take that "
+            "<backingStore> out on this host, with `virsh define` or `virsh edit`",
+            path_in(layer).string(), base.empty() ? "one" : base.string());
+      }
       layer.remove_child(stated);
       return;
     }

@@ -6,9 +6,6 @@ keeps a base that exists although the header names none, so base shows through. 
 been deleted.
 """
 
-# Open: `vm settle` puts an old base back under a disk that has been flattened.
-# Breaks: B4
-
 import subprocess
 
 import libvirt

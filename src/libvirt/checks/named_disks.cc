@@ -182,6 +182,17 @@ DiskFiles written_disks_of(virConnectPtr connection, pugi::xml_node domain) {
   return files;
 }
 
+std::map<Path, std::string> formats_of(virConnectPtr connection, pugi::xml_node domain) {
+  std::map<Path, std::string> formats;
+  for (const auto& found : domain.select_nodes(kWrittenDisks)) {
+    for (auto layer = found.node(); layer.child("source"); layer = layer.child("backingStore")) {
+      if (const Path file = path_of_layer(connection, layer); file.is_absolute())
+        formats[file] = format_in(layer);
+    }
+  }
+  return formats;
+}
+
 void set_disks(virConnectPtr connection, pugi::xml_node domain, const DiskFiles& named,
                const Allowed& allowed) {
   const DiskFiles own = written_disks_of(connection, domain);

@@ -17,6 +17,9 @@ using DiskFiles = std::map<std::string, std::string>;  // by target
 // The disks that the domain writes to. One on the network goes by its image's name.
 DiskFiles written_disks_of(virConnectPtr connection, pugi::xml_node domain);
 
+// The format of each layer of those disks, by its file.
+std::map<Path, std::string> formats_of(virConnectPtr connection, pugi::xml_node domain);
+
 // Puts these files into `domain`. Each is as in api::SettleVm. Throws Error::kInvalid if one is
 // missing, is not allowed, is another domain's, or has a format that cannot be told safely.
 void set_disks(virConnectPtr connection, pugi::xml_node domain, const DiskFiles& named,

@@ -15,12 +15,14 @@
 #include "libvirt/inventory/description.h"
 #include "libvirt/inventory/kept_copies.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/storage/identity.h"
 #include "libvirt/storage/kept_state.h"
 
 namespace gangway::libvirt {
 namespace {
 
 struct Settling {
+  std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
   void name_disks(pugi::xml_node domain) const;
   void keep_as_it_is(const DomainHandle& own) const;
   void change_own(const DomainHandle& own) const;
@@ -35,19 +37,47 @@ struct Settling {
   const std::string& uuid = request.definition().libvirt().uuid();
 };
 
+// The saved format of each file to which `domain` gives another, without the administrator's word.
+std::map<Path, std::string> Settling::disputed_formats(pugi::xml_node domain,
+                                                       pugi::xml_node saved) const {
+  std::set<std::string> named;
+  for (const auto& [target, file] : request.award().disks()) named.insert(file);
+  std::map<FileId, std::string> assumed;
+  for (const auto& [file, format] : formats_of(connection, domain)) {
+    const auto id = file_id(file);
+    if (id && !named.contains(fmt::format("{}:{}", format, file.string()))) assumed[*id] = format;
+  }
+  std::map<Path, std::string> disputed;
+  for (const auto& [file, format] : formats_of(connection, saved)) {
+    const auto id = file_id(file);
+    if (id && assumed.contains(*id) && assumed[*id] != format) disputed[file] = format;
+  }
+  return disputed;
+}
+
 void Settling::name_disks(pugi::xml_node domain) const {
   DiskFiles named(request.award().disks().begin(), request.award().disks().end());
   const DiskFiles own = written_disks_of(connection, domain);
   set_disks(connection, domain, named, {allowed.begin(), allowed.end()});
-  if (named.size() == own.size()) return;
-  // This host's definition may be much older than the saved one.
-  DiskFiles saved;
-  if (request.has_saved())
-    saved =
-        written_disks_of(connection, parse_foreign_xml(unpack_xml(request.saved())).first_child());
+  // This host's definition may be much older than the saved one, or newer.
+  pugi::xml_document xml;
+  if (request.has_saved()) xml = parse_foreign_xml(unpack_xml(request.saved()));
+  const std::map<Path, std::string> disputed = disputed_formats(domain, xml.first_child());
+  if (named.size() == own.size()) {
+    if (disputed.empty()) return;
+    const auto& [file, format] = *disputed.begin();
+    throw Error(
+        Error::kInvalid,
+        "{0:.200} had the format {1:.20} at its move, and would get another on {2}. Give its "
+        "format, as in {1:.20}:FILE. For a backing file, correct it there with `virsh edit`",
+        file.string(), format, host);
+  }
+  DiskFiles saved = written_disks_of(connection, xml.first_child());
   std::string options;
   for (const auto& [target, file] : own) {
     named.try_emplace(target, saved.contains(target) ? saved[target] : file);
+    if (const auto format = disputed.find(named[target]); format != disputed.end())
+      named[target].insert(0, format->second + ":");
     options += fmt::format(" --disk {}='{}'", target,
                            absl::StrReplaceAll(named[target], {{"'", "'\\''"}}));
   }

@@ -6,9 +6,6 @@ older format for an equal path. The guest's first write would destroy the image'
 the converted image has another name.
 """
 
-# Open: `vm settle` keeps an older definition's format for a disk that has been converted.
-# Breaks: B4 K3
-
 import re
 import shlex
 import subprocess
@@ -39,6 +36,11 @@ def case(lab):
     drain.wait(120)
     wait_for(lambda: move_files(lab) == {SOURCE} and last_error(lab, older.UUIDString()))
 
+    if not CONTROL:
+        status, said = attempt(lab, "vm", "settle", "db", "--on", THIRD, "--disk", f"vda={file}")
+        if status == 0:
+            raise Bug("`vm settle` has chosen between two definitions' formats")
+        assert "format" in said, "refused for another reason"
     _, advice = attempt(lab, "vm", "settle", "db", "--on", THIRD)
     status, said = attempt(lab, *shlex.split(re.search("`gangway (vm settle .*?)`", advice)[1]))
     if status != 0:

@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "control/requests/domain_api.h"
+#include "control/requests/keepers_files.h"
 #include "control/requests/saved_domains.h"
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/domains.h"
@@ -128,16 +129,13 @@ void Settlement::check_no_rival() const {
 Task<> Settlement::check_storage() {
   if (has_latest_definition()) co_return;
   for (const UnsettledMove& move : moves) {
-    const auto& stored = move.record.domain().definition().libvirt().needs();
-    if (stored.empty() || keeper == move.record.source() || keeper == move.record.destination())
-      continue;
-    const std::vector<std::string> needs(stored.begin(), stored.end());
-    const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
-    if (!unmet) throw Error(Error::kConflict, "{} has not said whether it has the storage", keeper);
-    for (const std::string& why : *unmet) {
-      if (!why.empty())
-        throw Error(Error::kConflict, "{} cannot be settled: {} {}", name, keeper, why);
+    const proto::MoveRecord& record = move.record;
+    if (keeper == record.source() || keeper == record.destination()) continue;
+    std::string end;
+    for (const std::string& host : {record.destination(), record.source()}) {
+      if (survey.of(host).listing) end = host;
     }
+    co_await check_keepers_files(cluster, record.domain().definition(), keeper, end);
   }
 }
 

@@ -133,6 +133,17 @@ DomainAnswer open(const GuestRecord* guest, ChangeGuest change, const RequestCon
   return {with_verdict(effect), effect.guest};
 }
 
+bool is_about_files(const std::string& need, const proto::LibvirtDomain& domain) {
+  if (need.starts_with("storage ") || need.starts_with("volume ")) return true;
+  if (!domain.manager().empty()) return false;  // which fetches a base image at each start
+  if (need.starts_with("content ") || need.starts_with("copy ")) return true;
+  // A host says nothing of the content of a file that it lets no domain read.
+  const auto is_its_content = [&](const std::string& other) {
+    return other.starts_with("content ") && other.ends_with(need.substr(need.find(' ')));
+  };
+  return need.starts_with("read ") && std::ranges::any_of(domain.needs(), is_its_content);
+}
+
 }  // namespace
 
 Verdict verdict_of(const std::optional<GuestRecord>& record, const std::string& host, MoveId move) {
@@ -191,7 +202,7 @@ Effect with_verdict(Effect effect) {
   *verdict.mutable_definition() = definition_for_verdict(guest);
   // `gangway vm settle` may yet give it to a host whose storage nobody has compared.
   for (const std::string& need : guest.definition().libvirt().needs()) {
-    if (verdict.source_is_fenced() && (need.starts_with("storage ") || need.starts_with("volume ")))
+    if (verdict.source_is_fenced() && is_about_files(need, guest.definition().libvirt()))
       verdict.mutable_definition()->mutable_libvirt()->add_needs(need);
   }
   verdict.set_keeper(guest.owner());

@@ -5,9 +5,6 @@ keeps only the needs `storage` and `volume`, and `require_named_parts()` looks a
 guest reads another image's blocks. In the control the copy is true.
 """
 
-# Open: `vm settle` does not compare a third host's copy of a base image.
-# Breaks: H5 B4
-
 import subprocess
 
 from faults_lab import Bug, CONTROL, SOURCE, THIRD, attempt, drain_held, last_error, run, starts

@@ -5,8 +5,6 @@ blank TPM as it prepared the arrival. `require_state_of_arrival()` tells that fr
 note in the run directory, which the reboot has removed. In the control the destination keeps its power.
 """
 
-# Open: `vm settle` takes a blank TPM for the guest's once the destination has rebooted.
-# Breaks: K1
 # Slow: it restores the store.
 
 import subprocess

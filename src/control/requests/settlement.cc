@@ -169,7 +169,13 @@ Task<> Settlement::check_definition_lasts() {
 
 // `virsh migrate` leaves a TPM's state and firmware variables behind with the definition.
 Task<> Settlement::check_state() {
-  const auto may_be_latest = std::bind_front(&Settlement::may_have_run_it_last, this);
+  // Of a move that the store does not know, only a move file shows that it has come to this host.
+  const auto may_be_latest = [&](const UnsettledMove& move) {
+    const proto::Inventory::Fence* fence = fence_of(listing, uuid);
+    const bool has_its_file = fence != nullptr && fence->move() == move.record.id();
+    return may_have_run_it_last(move) &&
+           (move.kind != kUnknown || keeper == move.record.source() || has_its_file);
+  };
   if (!listing.domains.contains(uuid) || has_latest_definition() ||
       std::ranges::any_of(moves, may_be_latest))
     co_return;

@@ -43,9 +43,9 @@ std::string advice_to_settle(const proto::GuestDefinition& domain, const std::st
     first += fmt::format("undefine it on {} or else name that host, ", some_of(rivals.startable));
   if (!has_its_state && domain.libvirt().has_own_state()) {
     first += "see whether it can do without its TPM's state and firmware variables, ";
-    first += others.startable.contains(host)
-                 ? fmt::format("move away the older ones that {} may have, ", host)
-                 : fmt::format("define it on {} from `gangway vm definition {}`, ", host, name);
+    if (others.startable.contains(host))
+      first += fmt::format("move away the older ones that {} may have, ", host);
+    first += fmt::format("define it on {} from `gangway vm definition {}`, ", host, name);
   }
   if (!rivals.silent.empty())
     first += fmt::format("make sure that it does not run on {}, ", some_of(rivals.silent));

@@ -188,8 +188,8 @@ Task<> Settlement::check_state() {
   if (unmet->front().empty() || is_new) co_return;
   throw Error(Error::kConflict,
               "{} {}, which may be older than the guest's. Wait for the host that ran {} last. Or "
-              "move that away, settle the domain, and put the state that it is to have there "
-              "before you start it",
+              "move that away, `virsh define` the domain there again, settle it, and put the state "
+              "that it is to have there before you start it",
               keeper, unmet->front(), name);
 }
 

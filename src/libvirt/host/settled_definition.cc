@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
+#include <sys/stat.h>
 
 #include "libvirt/checks/arrival_claim.h"
 #include "libvirt/checks/foreign_xml.h"
@@ -20,6 +21,13 @@
 
 namespace gangway::libvirt {
 namespace {
+
+int64_t defined_unix_ms(const DomainHandle& domain) {
+  const Path file = Path(kDefinitions) / fmt::format("{}.xml", virDomainGetName(domain.get()));
+  struct stat status{};
+  if (::stat(file.c_str(), &status) != 0) return 0;
+  return status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
+}
 
 struct Settling {
   std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
@@ -110,6 +118,10 @@ void Settling::change_own(const DomainHandle& own) const {
                 "guest has not run since that save",
                 guest, host, memory.string());
   }
+  // Only a definition that was made after the move says that the guest can do without its state.
+  if (request.only_check() && request.saved().author() != host &&
+      defined_unix_ms(own) < request.saved().saved_unix_ms())
+    require_state(parse_foreign_xml(unpack_xml(request.saved())).first_child(), request, host);
   const pugi::xml_document xml =
       parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
   name_disks(xml.first_child());

@@ -12,13 +12,18 @@ from domains import TPM
 
 
 def case(lab):
-    _, file = lose_source(lab, "" if CONTROL else TPM)
+    older, file = lose_source(lab, "" if CONTROL else TPM)
     if not CONTROL:
         status, said = settle(lab, file)
         if status == 0:
             raise Bug("db is settled, with the TPM that it had before its last run")
         assert f"/var/lib/libvirt/swtpm/{UUID}" in said, said
         shutil.rmtree(var_lib(lab, THIRD) / "libvirt/swtpm" / UUID)
+        status, said = settle(lab, file)
+        if status == 0:
+            raise Bug("db is settled with a blank TPM, on the word of an older definition")
+        assert "has a TPM" in said, said
+        older.connect().defineXML(lab.gangway("vm", "definition", "db").stdout)
     status, said = settle(lab, file)
     assert status == 0, said
     return "db is settled only without an old TPM"

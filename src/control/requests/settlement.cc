@@ -243,7 +243,13 @@ Task<> Settlement::write(std::string actor) {
     proto::MoveRecord next =
         only_waits ? ledger::cleared(move) : ledger::awarded(move, keeper, order.award());
     next.mutable_domain()->set_cleared_boot_id(value_at(boots, keeper));
-    if (holds_only_copy()) next.mutable_domain()->set_is_shut_off(false);
+    // The source's hook is told where it runs. But a destination that loses to a running domain
+    // keeps a definition that has been edited, and its move would never end.
+    const std::optional<Listing>& there = survey.of(move.destination()).listing;
+    const bool runs_on =
+        holders.running.contains(keeper) && keeper != move.source() &&
+        (keeper == move.destination() || (there && fence_of(*there, uuid) == nullptr));
+    if (holds_only_copy() || runs_on) next.mutable_domain()->set_is_shut_off(false);
     if (kind == kUncommitted) {
       ledger.stage(verdicts, move.guest(), revision, {.remove = true, .move = next});
     } else {

@@ -6,8 +6,6 @@ award as shut off, so the guest's only hook gets no GANGWAY_HOST. A hook that ke
 In the control the store is not restored.
 """
 
-# Open: `after_move` is told that a guest has stopped if `vm settle` has left it running.
-# Breaks: H7
 # Slow: it restores the store.
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, start_probed

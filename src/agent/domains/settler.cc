@@ -77,8 +77,7 @@ Task<> Settler::gather_facts() {
                      : state.autostart         ? Autostart::kOn
                                                : Autostart::kOff;
   // libvirt has used that up on a start which the hook refused.
-  if (facts_.autostart == Autostart::kOff && facts_.is_source && facts_.has_rebooted &&
-      file_.saved().autostart_once())
+  if (facts_.autostart == Autostart::kOff && facts_.has_rebooted && file_.saved().autostart_once())
     facts_.autostart = Autostart::kOn;
   facts_.owes_definition = file_.saved().persistent() && record_->uncommitted().awaits_arrival();
   facts_.awaits_keeper = record_->awaits_keeper();
@@ -290,7 +289,10 @@ void Settler::tell_undefined(const std::string& kept, bool is_edited) {
 }
 
 Task<> Settler::sync_arrival() {
-  co_await parts_.libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, file_.saved()); });
+  proto::SavedDomain saved = file_.saved();
+  if (facts_.has_rebooted && !facts_.is_awarded)
+    saved.clear_autostart_once();  // release() uses it up
+  co_await parts_.libvirt.run([&](DomainHost& host) { host.sync_arrival(domain_, saved); });
 }
 
 Task<> Settler::report(Report::What what) {

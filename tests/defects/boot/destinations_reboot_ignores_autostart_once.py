@@ -3,8 +3,6 @@
 `Settler::gather_facts()` makes up for that mark only at a source. The control has a lasting autostart.
 """
 
-# Open: a destination that reboots in a move does not heed `autostart --once`.
-# Breaks: K1
 # Slow: it needs libvirt 11.3 in build/backports.
 
 import subprocess

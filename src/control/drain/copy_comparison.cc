@@ -7,6 +7,7 @@ namespace {
 
 // The words of these needs and their answers are those of libvirt/checks/foresight.h.
 constexpr std::string_view kContent = "content ";
+constexpr std::string_view kOptional = "optional ";
 constexpr char kUnopened[] = "unopened ";
 constexpr char kUnknown[] = "?";
 constexpr char kUnreadable[] = "!";
@@ -29,8 +30,8 @@ std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan,
     if (guest == nullptr || step.move.destination().empty()) continue;
     const auto& needs = guest->definition().libvirt().needs();
     for (const std::string& need : needs) {
-      if (!need.starts_with(kContent)) continue;
-      const Copy copy{step.move, need.substr(kContent.size())};
+      if (!need.starts_with(kContent) && !need.starts_with(kOptional)) continue;
+      const Copy copy{step.move, need.substr(need.find(' ') + 1)};
       if (!only_unopened || has(needs, kUnopened + copy.name())) copies.push_back(copy);
     }
   }

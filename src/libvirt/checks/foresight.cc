@@ -101,12 +101,13 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
       needs.insert("medium " + path.string());
   }
   // This takes the place of the need `copy`, so it fits wherever that did.
-  const auto add_content = [&](const std::string& name, const Path& path) {
+  const auto add_content = [&](const std::string& name, const Path& path,
+                               const char* kind = "content") {
     const std::string sample = sample_of(path);
     if (sample.empty()) return;
     Originals::all().add(name);
     std::string need =
-        fmt::format("content {}/{} {}", storage_identity(path).value_or("gone"), sample, name);
+        fmt::format("{} {}/{} {}", kind, storage_identity(path).value_or("gone"), sample, name);
     const auto copy = std::ranges::find(*domain.mutable_needs(),
                                         fmt::format("copy {} {}", size_in(sample), name));
     if (copy != domain.mutable_needs()->end()) {
@@ -134,6 +135,11 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
     if (!written) add_content(path, path);
   }
   for (const Path& name : copies) add_content(name, file_named(connection, name));
+  for (const std::string& need : domain.needs()) {
+    const std::string name = need.substr(need.find(' ') + 1);
+    if (need.starts_with("unopened ") && !copies.contains(name))
+      add_content(name, file_named(connection, name), "optional");
+  }
   domain.add_needs("welcome " + mark_of(domain.uuid()));
   size_t bytes = domain.ByteSizeLong();
   for (const std::string& need : needs) bytes += need.size() + kBytesBesideNeed;

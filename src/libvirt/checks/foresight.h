@@ -4,8 +4,9 @@
 //   alone MARK USE       no other domain of the host stands in the way of that use (neighbours.h)
 //   alone MARK *         the same for every file that it writes. The coordinator spells that out
 //   medium PATH          a file of the distribution's firmware may be its disk or its kernel
-//   content SAMPLE PATH  a file that it only reads has the same size, and the same sample of
-//   content welcome MARK         its QEMU has not just refused the domain (refusals.h)
+//   content SAMPLE PATH  a file that it only reads has the same size, and the same sample
+//   optional SAMPLE PATH nothing. It stands for `content` if the file may be missing
+//   welcome MARK         its QEMU has not just refused the domain (refusals.h)
 //
 // A drain also has all of such a file read (control/drain/copy_comparison.h). It asks with the
 // words of the need `content`, and the answer is "=DIGEST", "?PERCENT" while it is being read, or

@@ -197,7 +197,7 @@ std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const 
 std::string Needs::why_unmet(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
-  if (kind == "boot" || kind == "unopened") return "";
+  if (kind == "boot" || kind == "unopened" || kind == "optional") return "";
   if (kind == "stateless") return why_not_stateless(connection_, word(words));
   if (kind == "equipped") return why_not_equipped(connection_, word(words));
   if (kind == "whole") return foresee_whole(connection_, need, allowed_);

@@ -5,8 +5,6 @@ drain gives up while the copies are being read. No fault is needed.
 finds what to wait for. With `control` the medium is not optional.
 """
 
-# Open: a drain does not wait for the reading of a next boot's optional medium.
-# Breaks: B5
 # Slow: both hosts read 40 GiB of zeros
 
 import os
@@ -21,7 +19,6 @@ MEDIUM = "/var/lib/libvirt/images/large.iso"
 POLICY = "" if CONTROL else "startupPolicy='optional'"
 DRIVE = f"""<disk type='file' device='cdrom'><driver name='qemu' type='raw'/>
     <source file='{MEDIUM}' {POLICY}/><target dev='hda' bus='ide'/></disk>"""
-
 
 def case(lab, fleet):
     for host in A, B:

@@ -1,6 +1,7 @@
 #include "libvirt/checks/named_disks.h"
 
 #include "libvirt/checks/neighbours.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/open_disks.h"
 #include "libvirt/storage/qcow2.h"
 
@@ -186,8 +187,10 @@ std::map<Path, std::string> formats_of(virConnectPtr connection, pugi::xml_node 
   std::map<Path, std::string> formats;
   for (const auto& found : domain.select_nodes(kWrittenDisks)) {
     for (auto layer = found.node(); layer.child("source"); layer = layer.child("backingStore")) {
-      if (const Path file = path_of_layer(connection, layer); file.is_absolute())
-        formats[file] = format_in(layer);
+      const pugi::xml_node source = layer.child("source");
+      const Path file = source.attribute("volume") ? file_named(connection, name_of_volume(source))
+                                                   : path_in(layer);
+      if (file.is_absolute()) formats[file] = format_in(layer);
     }
   }
   return formats;

@@ -20,6 +20,7 @@ POLICY = "" if CONTROL else "startupPolicy='optional'"
 DRIVE = f"""<disk type='file' device='cdrom'><driver name='qemu' type='raw'/>
     <source file='{MEDIUM}' {POLICY}/><target dev='hda' bus='ide'/></disk>"""
 
+
 def case(lab, fleet):
     for host in A, B:
         copy = image(var_lib(lab, host) / MEDIUM.removeprefix("/var/lib/"), b"a medium")

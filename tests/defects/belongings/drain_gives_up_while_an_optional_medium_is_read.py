@@ -5,8 +5,6 @@ drain gives up while the copies are being read. No fault is needed.
 finds what to wait for. With `control` the medium is not optional.
 """
 
-# Open: a drain does not wait for the reading of a next boot's optional medium.
-# Breaks: B5
 # Slow: both hosts read 40 GiB of zeros
 
 import os

@@ -287,16 +287,20 @@ TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
 
 TEST_F(RecoveryTest, OnceAHostWasOutTheCountOfResendsIsExactOnlyIfTheSourcesConfirmIt) {
   test([&]() -> Task<> {
-    for (const int source : {1, 2}) {
+    for (const int source : {1, 2, 3}) {
       racks_->hold_moves = true;
       const api::Drain started = co_await start(request(fmt::format("r1-h0{}", source), "r2"));
       co_await eventually([&] { return racks_->moving() > 0; });
-      racks_->restart_daemon("r2-h01");
+      if (source == 3) {
+        co_await racks_->reboot("r2-h01");
+      } else {
+        racks_->restart_daemon("r2-h01");
+      }
       co_await coordinator().reconciler()->cluster.racks.refresh("r2");
 
       racks_->sources_confirm = source == 1;
       racks_->hold_moves = false;
-      EXPECT_EQ((co_await finish(started)).uncounted_racks().empty(), racks_->sources_confirm);
+      EXPECT_EQ(listed((co_await finish(started)).uncounted_racks()), source == 1 ? "" : "r2");
     }
   });
 }

@@ -47,6 +47,7 @@ Task<> Roller::take_over(api::RollRequest request) {
       const bool has_run = rack.step() > Rack::RUNNING || has(request.ran(), rack.name());
       boot.set_must_end(ledger::must_end(roll_, boot) || (has_run && request.await_reboot()));
     }
+    if (rack.step() == Rack::RUNNING) co_await note_shutdowns(cluster_, rack);
     const bool has_failed = !rack.failure().empty();
     if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
       set_step(rack, Rack::BOOTING);

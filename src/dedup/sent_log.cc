@@ -11,6 +11,8 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
       net::Allow::kHosts, [this](auto& request, net::Call& call) -> Task<proto::CoreTransfers> {
         const auto found = sent_.find({request.list().gang(), call.caller().rack});
         if (found == sent_.end()) co_return proto::CoreTransfers();
+        if (found->second.is_given_up)
+          throw Error(Error::kNoRoom, "it has staged more than its daemon_memory lets it list");
         rack::Pacer::attach(member_, *call.connection);
         proto::CoreTransfers reply = found->second.core_transfers->list(request.list());
         if (reply.cursor() == 0) {
@@ -20,16 +22,19 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
       });
 }
 
-std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order) {
+std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order,
+                                                    uint64_t max_bytes) {
   const bool was_empty = sent_.empty();
   ToRack& sent = sent_[{order.gang(), order.destination_rack()}];
+  if (sent.core_transfers->bytes() > max_bytes) sent = {.is_given_up = true};
   sent.moves.push_back(order.id());
   sent.last_open = now();
   if (was_empty) spawn("forgetting departures", forget_closed_gangs());
   return sent.core_transfers;
 }
 
-// A new leader or coordinator may announce no gangs for a while.
+// A new leader or coordinator may announce no gangs for a while. And a drain is not announced to
+// the staged racks that it leaves out, so only the ledger says that a gang has closed.
 Task<> SentLog::forget_closed_gangs() {
   constexpr Duration kKept = 5min;
   while (!sent_.empty()) {
@@ -38,7 +43,12 @@ Task<> SentLog::forget_closed_gangs() {
     for (auto& [key, sent] : sent_) {
       if (std::ranges::count(open, key.first, &proto::Gang::id) != 0) sent.last_open = now();
     }
-    std::erase_if(sent_, [&](const auto& entry) { return entry.second.last_open + kKept < now(); });
+    for (auto entry = sent_.begin(); entry != sent_.end();) {
+      std::optional<Error> refusal;
+      if (entry->second.last_open + kKept < now())
+        refusal = co_await try_await(member_.permissions().get_new(entry->first.first));
+      entry = refusal && refusal->kind() == Error::kDenied ? sent_.erase(entry) : std::next(entry);
+    }
   }
 }
 

@@ -20,8 +20,11 @@ async function get(path) {
 }
 
 const isStaging = drain => drain.kind === 'STAGE_PAGES';
+const readyState = ({guests, staged_guests, shortfalls}) =>
+    shortfalls.length ? `${staged_guests}/${guests} staged` : 'staged';
 const stateOf = drain =>
-    isStaging(drain) && drain.staged.ready ? 'staged' : drain.staged?.expired ? 'expired' :
+    isStaging(drain) && drain.staged.ready && drain.state !== 'CANCELLING' ? readyState(drain.staged) :
+    drain.staged?.expired ? 'expired' :
     (drain.state === 'FINISHED' ? drain.result : drain.state).toLowerCase();
 
 function drawHealth(status) {
@@ -119,7 +122,7 @@ function drawSummary(drain) {
     'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
     'Redirected': count(moves.redirected),
     'Aborts': count(moves.aborted),
-    'Pages resent': count(drain.resent),
+    'Pages resent': (drain.uncounted_racks.length ? 'at least ' : '') + count(drain.resent),
     'Restarts': count(moves.restored + moves.rebooted),
   };
   byId('figures').replaceChildren(...Object.entries(figures).map(([name, value]) =>

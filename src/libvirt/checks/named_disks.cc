@@ -95,8 +95,16 @@ pugi::xml_node layer_below(pugi::xml_node layer, const Path& file) {
 void update_chain(pugi::xml_node layer, Neighbours& neighbours, const Allowed& allowed) {
   for (; format_in(layer) == "qcow2" && layer.child("backingStore");
        layer = layer.child("backingStore")) {
-    const Path next = header_of(path_in(layer)).value_or(Qcow2Header()).backing_file;
+    const std::optional<Qcow2Header> header = header_of(path_in(layer));
+    const Path next = header.value_or(Qcow2Header()).backing_file;
     const pugi::xml_node stated = layer.child("backingStore"), known = layer_below(layer, next);
+    // It has been flattened. A base that still exists stays, since only the XML may ever have named
+    // it.
+    if (const Path base = path_in(stated);
+        header && next.empty() && !file_id(base) && file_id(base.parent_path())) {
+      layer.remove_child(stated);
+      return;
+    }
     if (!file_id(next) || known == stated) continue;
     if (!known) check_may_use(chain_of(next), /*writes_first=*/false, neighbours, allowed);
     layer.append_copy(known);
@@ -110,6 +118,15 @@ void set_image(pugi::xml_node disk, const Path& old, Image image, Neighbours& ne
   require_image(target, image.file);
   if (const auto known = layer_below(disk, image.file); known && image.format.empty())
     image.format = format_in(known);
+  if (image.format.empty() ? has_other_header(image.file)
+                           : image.format != "raw" && image.format != "qcow2") {
+    throw Error(
+        Error::kInvalid,
+        "--disk {0}: that file may have another format than raw or qcow2. If it is raw, say "
+        "{0}=raw:FILE. Otherwise first give the domain that disk on this host, with `virsh "
+        "define` or `virsh edit`",
+        target);
+  }
   const bool is_qcow2 = image.format != "raw" && read_qcow2_header(image.file);
   if (image.format == "qcow2" && !is_qcow2)
     throw Error(Error::kInvalid, "--disk {}: that file is no qcow2 image", target);

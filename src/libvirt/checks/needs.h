@@ -17,7 +17,7 @@
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
 // So is each access of access.h, and each need of foresight.h, next_boot.h, keys.h, ceph.h,
-// same_servers.h, labelled_files.h and variables_links.h.
+// same_servers.h, labelled_files.h, left_state.h and variables_links.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once
@@ -36,6 +36,8 @@ class Needs {
   explicit Needs(virConnectPtr connection, Allowed allowed = {})
       : connection_(connection), allowed_(std::move(allowed)) {}
 
+  static std::set<std::string> named_in(
+      pugi::xml_node domain);                       // those of the next that need no I/O
   std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
   // Adds what its persistent definition needs, as far as this host has that itself.
   void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);

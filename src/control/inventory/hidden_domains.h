@@ -5,7 +5,7 @@
 namespace gangway::control {
 
 // Whether the host may run domains of which this coordinator has never had a list. One that is
-// confirmed off does not, nor one that a drain has emptied since it was cordoned. Loop only.
+// confirmed off does not. An earlier drain proves nothing. Loop only.
 bool may_hide_domains(const ClusterView& cluster, const std::string& host);
 Names racks_that_may_hide_domains(const ClusterView& cluster);
 

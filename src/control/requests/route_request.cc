@@ -38,6 +38,15 @@ int64_t cordon_began(const Records& records, const std::string& place) {
   return std::max(own.cordoned_after(), records.place(records.rack_of(place)).cordoned_after());
 }
 
+constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
+
+// A revision by which the cordon had ended under which this drain emptied the place.
+int64_t cordon_ended(const Records& records, const std::string& place, const DrainRecord& drain) {
+  const proto::PlaceRecord& record = records.place(place);
+  if (record.cordoned_after() > drain.started_after()) return record.cordoned_after();
+  return record.cordoned() ? kNever : records.ledger.places.revision(place);
+}
+
 // The drains of a roll that has yet to finish this rack. They outlast an uncordon.
 Names drains_of_open_roll(const Records& records, const std::string& name) {
   Names drains;
@@ -97,14 +106,32 @@ bool has_left_place_of(const Records& records, const proto::MoveRecord& move,
   });
 }
 
+using Trail = std::vector<const proto::MoveRecord*>;
+
+// Skips a move, and the later ones that found its guest only parked: a place that it had left was
+// still cordoned as their drains began. Any other drain has taken it from a new home.
+Trail::iterator end_of_absence(const Records& records, Trail::iterator move, Trail::iterator end) {
+  int64_t parked_until = 0;
+  for (const auto first = move; move != end; ++move) {
+    const DrainRecord& drain = *records.ledger.drains.find((*move)->gang());
+    if (move != first && drain.started_after() >= parked_until) break;
+    for (const std::string& place : drain.places()) {
+      if (records.is_in(place, (*move)->source()))
+        parked_until = std::max(parked_until, cordon_ended(records, place, drain));
+    }
+  }
+  return move;
+}
+
 struct Trails {
   // For each guest, the moves that have drained it and that have not been undone. Oldest first, so
   // the first left its home.
-  std::map<std::string, std::vector<const proto::MoveRecord*>> moves;
+  std::map<std::string, Trail> moves;
   Names proofs;  // as in drains_that_show_returns()
 };
 
-// A return or a `vm move` to a place undoes all moves since the guest was drained from that place.
+// A return to a place undoes all moves since the guest was drained from it. A `vm move` undoes
+// those of that absence.
 Trails trails(const Records& records) {
   std::multimap<std::pair<int64_t, int64_t>, const proto::MoveRecord*> moves;
   for (const auto& [id, stored] : records.ledger.drains.all()) {
@@ -131,7 +158,8 @@ Trails trails(const Records& records) {
       found.proofs.insert(move->gang());
       if (!returns) found.proofs.insert((*left)->gang());
     }
-    trail.erase(left == trail.rend() ? trail.begin() : std::prev(left.base()), trail.end());
+    const auto first = left == trail.rend() ? trail.begin() : std::prev(left.base());
+    trail.erase(first, returns ? trail.end() : end_of_absence(records, first, trail.end()));
   }
   return found;
 }
@@ -177,8 +205,7 @@ Names drains_that_show_returns(const Records& records) { return trails(records).
 bool awaits_return(const Records& records, const DrainRecord& drain) {
   const std::string& id = drain.gang().id();
   return std::ranges::any_of(drain.places(), [&](const std::string& place) {
-    const proto::PlaceRecord& record = records.place(place);
-    const bool is_held = record.cordoned() && record.cordoned_after() <= drain.started_after();
+    const bool is_held = cordon_ended(records, place, drain) == kNever;
     const bool is_known = records.racks().contains(place) || !records.rack_of(place).empty();
     return is_known && (is_held || drains_of_open_roll(records, place).contains(id)) &&
            !guests_taken_from(records, place, id).empty();

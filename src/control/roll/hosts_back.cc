@@ -1,7 +1,7 @@
 #include "control/roll/hosts_back.h"
 
+#include "control/control_host_place.h"
 #include "control/roll/going_down.h"
-#include "control/roll_call.h"
 
 namespace gangway::control {
 namespace {
@@ -27,9 +27,11 @@ Names noted_hosts(const Records& records, const api::Roll::Rack& rack) {
 void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Rack& rack) {
   const Records& records = cluster.records;
   const Names due = reboots_due(records, roll, rack);
-  Names hosts = records.hosts_in(rack.name());
+  const Names& own = records.hosts_in(rack.name());
+  Names hosts = own;
   for (const auto& [name, control] : records.settings.all()) {
-    if (control.record.rack() == rack.name() && !control.record.boot_id().empty())
+    if (!control.record.boot_id().empty() &&
+        is_control_host_in(records, {rack.name()}, own, name, control.record.address()))
       hosts.insert(name);
   }
   rack.clear_boots();
@@ -42,17 +44,25 @@ void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Ra
   }
 }
 
-Task<> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
-  const RollCall call = co_await call_roll(cluster, noted_hosts(cluster.records, rack));
+Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
+  // These are read first, so that no answer is from an earlier boot.
+  std::map<std::string, std::string> present;
+  for (const api::Roll::Boot& boot : rack.boots())
+    present[boot.host()] = boot_of(cluster.records, boot.host());
+  RollCall call = co_await call_roll(cluster, noted_hosts(cluster.records, rack));
   for (api::Roll::Boot& boot : *rack.mutable_boots()) {
-    if (!value_at(call.systems, boot.host()).going_down().empty()) boot.set_must_end(true);
+    const std::string sign = value_at(call.systems, boot.host()).going_down();
+    if (!sign.empty()) boot.set_must_end(true);
+    // The other sign, /run/nologin, is also that of a host that is still booting.
+    if (sign.find("scheduled") != sign.npos) boot.set_id(present[boot.host()]);
   }
+  co_return call;
 }
 
-Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack rack,
+Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack& rack,
                                          Names in_old_boot) {
   const Names hosts = noted_hosts(cluster.records, rack);
-  const RollCall call = co_await call_roll(cluster, hosts);
+  const RollCall call = co_await note_shutdowns(cluster, rack);
   std::string why = name_failing(hosts, "does not answer",
                                  [&](auto& host) { return !call.running.contains(host); });
   if (why.empty()) why = name_failing(in_old_boot, "has not rebooted", [](auto&) { return true; });

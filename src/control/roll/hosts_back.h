@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/cluster_view.h"
+#include "control/roll_call.h"
 #include "proto/roll.pb.h"
 
 namespace gangway::control {
@@ -11,11 +12,11 @@ namespace gangway::control {
 void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Rack& rack);
 
 // Asks those hosts whether a shutdown has been ordered, and notes that their boots must then end.
-Task<> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack);
+Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack);
 
 // Asks each of those hosts and its libvirt now, since one that has just lost power counts as live
-// for some seconds. Returns an empty text if all are back.
-Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack rack,
+// for some seconds. It notes their shutdowns too. Returns an empty text if all are back.
+Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack& rack,
                                          Names in_old_boot);
 
 }  // namespace gangway::control

@@ -294,7 +294,9 @@ Task<> Roller::allow_command(Rack& rack) {
 Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
   const Names due = reboots_due(cluster_.records, roll_, rack);
+  const std::string before = rack.SerializeAsString();
   const std::string why = co_await why_hosts_are_not_back(cluster_, rack, due);
+  if (rack.SerializeAsString() != before) co_await save("", "");
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
   co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);
 }

@@ -3,10 +3,6 @@ guest a new home in r01. While r01 is drained, `vm move` parks the guest in r02.
 the old drain and all moves since, so `uncordon r01 --return` exits with 0, and neither moves nor names
 the guest. Control: the guest first left r02 by `vm move`, and not by a drain."""
 
-# Open: a `vm move` into any place that a kept drain once emptied counts as a return home.
-
-# Breaks: E4
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

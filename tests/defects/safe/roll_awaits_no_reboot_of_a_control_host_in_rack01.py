@@ -3,9 +3,6 @@ the reboots of r01. Once the host for guests is back, it counts on control-1's v
 yet to reboot, and lets r02's command run. When both control hosts go down, the store has no majority.
 Control: control-1 has `rack = "r01"`."""
 
-# Open: a roll awaits only the control hosts whose `rack` is spelt exactly as the rolled rack.
-
-# Breaks: E2
 # Slow: it watches a held rack for 20 s.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within

@@ -247,11 +247,37 @@ TEST_F(RollTest, AShutdownThatAFailedCommandHasScheduledHoldsItsRack) {
   });
 }
 
-TEST_F(RollTest, TheRebootOfAControlHostIsAwaitedToo) {
+class LateShutdownTest : public RollTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(InTheOldBootOrANewOne, LateShutdownTest, testing::Bool());
+
+TEST_P(LateShutdownTest, ItHoldsItsRackOnceTheRollHasSeenIt) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[0]));
+    while (commands_.empty()) co_await advance();
+    if (GetParam()) co_await racks_->reboot("r1-h01");
+    request_.add_ran("r1");
+    co_await start_client(std::vector(1, all_[0]));
+    racks_->going_down.insert("r1-h01");
+    do {
+      co_await sleep(10ms);
+      co_await advance();
+    } while (roll_.racks(0).waiting_for().ends_with("does not answer"));
+    EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
+    racks_->going_down.clear();
+    co_await racks_->reboot("r1-h01");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+class ControlHostRollTest : public RollTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(InEitherSpelling, ControlHostRollTest, testing::Bool());
+
+TEST_P(ControlHostRollTest, TheRebootOfAControlHostIsAwaitedToo) {
   test([&]() -> Task<> {
     proto::ControlSettings control;
     control.set_address("localhost:1");
-    control.set_rack("r3");
+    control.set_rack(GetParam() ? "rack03" : "r3");
     control.set_boot_id("old");
     const std::string key = coordinator().records().settings.key("ctl");
     co_await store_.put(key, control.SerializeAsString());

@@ -1,0 +1,73 @@
+#include "control/control_host_place.h"
+
+#include <absl/strings/ascii.h>
+
+#include "control/reserves.h"
+
+namespace gangway::control {
+namespace {
+
+// A DNS name and an IP address cannot be told apart here, so they may be of one machine.
+bool cannot_be_compared(std::string_view a, std::string_view b) {
+  const auto is_numeric = [](std::string_view address) {
+    return address.starts_with('[') || address.find_first_not_of("0123456789.:") == address.npos;
+  };
+  return !a.empty() && !b.empty() && is_numeric(a) != is_numeric(b);
+}
+
+// One machine may have several addresses, but has one kernel. As in is_same_machine(), a trial on
+// loopback addresses is taken for several machines; so are containers that name different racks.
+bool shares_a_kernel(const proto::ControlSettings& control, const proto::HostRecord& host) {
+  if (control.address().starts_with("127.")) return false;
+  if (!control.rack().empty() && control.rack() != host.rack()) return false;
+  return (!host.boot_id().empty() && control.boot_id() == host.boot_id()) ||
+         std::ranges::any_of(control.housemates(),
+                             [&](const auto& mate) { return mate.host() == host.name(); });
+}
+
+// "R-01" and "r1" both become "r1".
+std::string plain_spelling(std::string_view name) {
+  std::string plain;
+  for (const char each : name) {
+    const bool leads_number = each == '0' && (plain.empty() || !absl::ascii_isdigit(plain.back()));
+    if (absl::ascii_isalnum(each) && !leads_number) plain += absl::ascii_tolower(each);
+  }
+  return plain;
+}
+
+// Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
+// "r01".
+bool may_be_one_rack(std::string_view one, std::string_view other) {
+  const auto split = [](const std::string& name) {
+    const size_t number = std::min(name.find_first_of("123456789"), name.size());
+    return std::pair(name.substr(0, number), name.substr(number));
+  };
+  const auto [word, rest] = split(plain_spelling(one));
+  const auto [other_word, other_rest] = split(plain_spelling(other));
+  if (rest != other_rest) return false;
+  return rest.empty() ? word == other_word
+                      : word.starts_with(other_word) || other_word.starts_with(word);
+}
+
+}  // namespace
+
+bool is_control_host_in(const Records& records, const Names& racks, const Names& hosts,
+                        const std::string& name, const std::string& address) {
+  // A member may be given by a DNS name, and its control host by an IP address.
+  const proto::ControlSettings& control = value_at(records.settings.all(), name).record;
+  const auto may_be_meant = [&](const std::string& rack) {
+    return !control.rack().empty() && records.hosts_in(control.rack()).empty() &&
+           may_be_one_rack(rack, control.rack());
+  };
+  return racks.contains(control.rack()) || std::ranges::any_of(racks, may_be_meant) ||
+         std::ranges::any_of(hosts, [&](const std::string& host) {
+           const proto::HostRecord& record = *records.ledger.hosts.find(host);
+           const std::string& own = record.address();
+           return host == name || shares_a_kernel(control, record) ||
+                  is_same_machine(address, own) || is_same_machine(control.address(), own) ||
+                  (control.rack() == records.rack_of(host) &&
+                   cannot_be_compared(control.address(), own));
+         });
+}
+
+}  // namespace gangway::control

@@ -27,7 +27,7 @@ Each of these rules first had two copies that differed, and an independent revie
 | Which reboots are due | `note_shutdowns()`, at a command's end, after `--ran` or `--rerun`, and in the wait for the hosts | A shutdown that is seen and then called off needs `--no-reboot` |
 | Which control host is in a rack | `is_control_host_in()` | A control host on a host's machine is awaited under its own name, which `--no-reboot` needs too |
 | What a guest's home is | `cordon_ended()` | The store has no history of cordons, so this is an upper bound. A later cordon or cap of the old home makes it count as home again |
-| What a silent host may run | No old drain counts, for `host forget` or for `may_hide_domains()` | Under a new coordinator, a drained host that is off closes its rack to `--separate-racks` groups, and is a problem for `doctor`, until `confirm-off` |
+| What a silent host may run | No old drain counts, for `host forget` or for `may_hide_domains()` | Under a new coordinator, a drained host that is off closes its rack to `--separate-racks` groups, raises `GangwayHostUnreachable`, and is a problem for `doctor`, until `confirm-off` |
 
 ## What remains
 

@@ -1,9 +1,8 @@
-# `--ran` drops the hold of a rack whose reboot is scheduled
-Cause: safe. State: open.
+# `roll --ran` does not hold a rack whose reboot is scheduled
+Cause: safe. State: fixed.
 
 **Found by.** An independent review of `fdaebf85`.
-**How it showed.** A roll that was repeated with `--ran r01` said that a host was about to go down. `uncordon r01 --return` brought a guest back all the same, and the reboot killed it.
-**What caused it.** `note_shutdowns()` runs once, as a client reports its command's end. `--ran` skips it, and `why_hosts_are_not_back()` sees the shutdown but does not store it.
-By reading, a shutdown is also missed if the host does not answer at that moment, or if it is already in a new boot.
-**The fix.** None yet.
-**The test.** `tests/defects/safe/ran_drops_the_hold_of_a_scheduled_reboot.py`
+**How it showed.** The command ran `shutdown -r +5`, and the client was lost. After `--ran`, a return filled the rack, and the reboot killed the guest.
+**What caused it.** The hosts were asked for their shutdowns only as a client reported the command's end.
+**The fix.** They are asked too when `--ran` or `--rerun` stands in for that report. The wait for the hosts uses the same code, so a shutdown that it sees later is stored too, even in a new boot.
+**The test.** `tests/defects/safe/ran_drops_the_hold_of_a_scheduled_reboot.py`, `LateShutdownTest`

@@ -3,10 +3,6 @@ is repeated with `--ran r01`, as advised, and says that it waits for that shutdo
 outcome notes which boots must end, so the rack is not held. `uncordon r01 --return` brings the guest
 back, and the reboot kills it. Control: the client is lost after it has reported the command's end."""
 
-# Open: a scheduled shutdown holds its rack only if it is seen as the client reports the command's end.
-
-# Breaks: E3
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for
 
 SCHEDULE = "mkdir -p /run/systemd/shutdown; touch /run/systemd/shutdown/scheduled"

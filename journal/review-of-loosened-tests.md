@@ -41,3 +41,5 @@ The other changes are as strict or stricter. The test of slow storage now gives 
 - The audit excuses a held-back batch only in a rack that the report doubts, and allows an outline only for a page with a staged version.
 
 "Not `SKIPPED`" is the only sign of a wrong age of a handover, so that test is as strict. The PID namespace changed no assertion.
+
+After this review the flood was changed to 30 connections at once, each with all 40 calls, and `GANGWAY_HOST` got its old wording and an open script. Neither has had a second review.

@@ -158,6 +158,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [review-of-the-tests-of-moves.md](review-of-the-tests-of-moves.md) | Review of the changed tests of moves |
 | [review-of-the-tests-of-recovery.md](review-of-the-tests-of-recovery.md) | Review of the tests that changed with the recovery from a lost host |
 | [review-of-loosened-tests.md](review-of-loosened-tests.md) | Which tests and promises are still weaker than they were? |
+| [record-after-the-fixes.md](record-after-the-fixes.md) | Which promises held in a record of `8446fa29` under faults? |
+| [staged-owners.md](staged-owners.md) | Whose are a host's staged pages, and what may they cost? |
 | [release-0.2.0.md](release-0.2.0.md) | The long checks of 0.2.0, and those that did not run |
 | [order-of-ci.md](order-of-ci.md) | Why CI runs its stages in turn, and takes over 20 minutes |
 | [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |

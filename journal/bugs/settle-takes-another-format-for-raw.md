@@ -1,5 +1,5 @@
 # `vm settle --disk` takes a QED or VMDK image for a raw one
-Cause: settle. State: fixed.
+Cause: boot. State: fixed.
 
 **Found by.** An independent review, by reading.
 **How it showed.** The command exited with 0, and the domain had the image as a raw disk.

@@ -4,7 +4,7 @@ Control: the domain is started on another rack."""
 
 # Open: nothing checks a rack again once its command has been started.
 
-# Breaks: L3
+# Breaks: E2
 
 from fleet_lab import WITH_TRIGGER, judge, site, wait_for
 

@@ -255,3 +255,8 @@ The abort itself did not recur in those runs. The test keeps its delays and stil
 `test_a_hostile_host_cannot_exhaust_a_daemons_memory` took 261 s in place of 22, by when its drain had ended. Its victim logged no disconnection in that time, so it stayed under its limit.
 It reads no more from a connection while that one's calls wait, for 4 s each time. Two such waits on each of 30 connections make up the difference.
 The test now sends the same calls on all 30 connections at once. Its assertions are unchanged.
+
+## A status that lasts milliseconds
+
+Two scripts polled for libvirt's first status of an arrival, and then stopped libvirtd. One of them missed that moment once. `strace` now stops libvirtd as it renames that file, and eight runs of eight passed beside a full build.
+`check_of_the_hook_kills_a_starting_libvirtd` still polls for its moment.

@@ -195,11 +195,20 @@ def kill_libvirtd_in_prepare(fleet, host, name, before_qemu):
         libvirtd_of(lab, host),
         lab.layout.host(host).libvirt_run / f"libvirt/qemu/{name}.xml",
     )
+    if before_qemu:  # that status lasts only milliseconds, so its renaming itself stops libvirtd
+        stop = [f"--trace-path={status}.new", "--trace=/^rename", "--inject=/^rename:signal=STOP"]
+        tracer = subprocess.Popen(
+            ["strace", "-fo/dev/null", *stop, f"-p{pid}"], stderr=subprocess.PIPE
+        )
+        assert b"attached" in tracer.stderr.readline()
     drain = spawn(lab, "drain", "r01", *PAUSE)
     deadline = time.monotonic() + 60
     while not (status.exists() and (before_qemu or "pid='0'" not in status.read_text())):
         assert time.monotonic() < deadline
     os.kill(pid, signal.SIGSTOP)
+    if before_qemu:
+        tracer.terminate()
+        tracer.communicate()
     assert ("pid='0'" in status.read_text()) == before_qemu, "the moment was missed"
     return drain
 

@@ -595,6 +595,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- **Partly fixed:** [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A checkpoint that libvirt refuses keeps a move open](refused-checkpoint-keeps-a-move-open.md)
 - [A command waits for minutes on a coordinator that is stopped](command-waits-for-a-stopped-coordinator.md)
@@ -624,7 +625,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A roll cannot go on once a rack is forgotten](roll-stops-at-a-forgotten-rack.md)
 - [A roll's polls lock a distant client out](rolls-polls-lock-a-distant-client-out.md)
 - [A source whose migration was archived is never safe again](nova-returned-source-is-never-safe-again.md)
-- [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
 - [A stalled drain never gives up while domains come and go](short-lived-domains-keep-a-drain-running.md)
 - [A stalled drain outlasts its 2 minutes while coordinators change](stall-begins-again-with-each-coordinator.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)

@@ -5,6 +5,8 @@ and the source off, and the move aborts. It needs 11 GiB of memory.
 control: there is no staging.
 """
 
+# Open: it has shown again on a busy machine.
+# Breaks: F12
 # Slow: it moves 5 GiB.
 
 import subprocess

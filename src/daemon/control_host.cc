@@ -3,6 +3,7 @@
 #include "api/service.h"
 #include "base/pool.h"
 #include "control/own_uplink.h"
+#include "control/requests/whereabouts.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/removal.h"
 #include "ledger/server/election.h"
@@ -34,7 +35,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   network.peers().limit_memory(config.daemon_memory);
   etcd::Client etcd(credentials, host.members);
   ledger::Ledger ledger(etcd);
-  const ledger::Service ledger_service(ledger, network.router());
+  ledger::Service ledger_service(ledger, network.router());
   proto::CoordinatorRecord self;
   self.set_name(config.name);
   self.set_api_address(host.api_address);
@@ -46,6 +47,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   control::OwnUplink uplink(network, coordinator.records(), host.api_address, host.members);
   api::Server server(credentials, std::bind_front(&api::Service::answer, &service),
                      std::bind_front(&control::OwnUplink::await_room, &uplink));
+  ledger_service.locate_domain = std::bind_front(control::locate_domain, std::ref(coordinator));
 
   network.listen();
   server.listen(host.api_address);

@@ -116,7 +116,7 @@ Task<> SourceMove::await_decision() {
     if (!handover_.has_sent_root() && !redirect_) co_await let_pages_arrive(kAbortPatience);
     // The connection stays open meanwhile, or the destination might abort first, for a wrong
     // reason.
-    decision_ = co_await ledger_.await_outcome(handover_);
+    decision_ = co_await ledger_.await_outcome(handover_, &store_has_record_);
   };
   // The resume has failed if libvirtd was down, and that may be back long before the store.
   const auto resume_again = [&]() -> Task<Duration> {
@@ -395,6 +395,8 @@ void SourceMove::close_stats() {
     spdlog::info("redirected to {}: {}", redirect_->order.destination(), label_);
   } else if (decision_ == RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
+  } else if (!store_has_record_) {
+    spdlog::error("the store does not know how its move ended: {}", label_);
   } else {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),
                  stats_.rounds(), stats_.pause_us() / 1000, label_);

@@ -100,6 +100,7 @@ class SourceMove {
   Phase phase_ = Phase::kOpening;
   ledger::Handover handover_;
   ledger::RunDecision decision_ = ledger::RunDecision::kWait;
+  bool store_has_record_ = true;
   std::optional<Error> failure_;
   proto::MoveStats stats_;
   proto::MoveRecord::SourceCheck check_ = proto::MoveRecord::SKIPPED;

@@ -23,6 +23,8 @@ def available():
 
 
 class SlowDisk:
+    MOUNT_FLAGS = os.ST_RDONLY
+
     def __init__(self, path, content):
         self._path, self._content = bytes(path), content
         self._catching = threading.Event()
@@ -30,7 +32,7 @@ class SlowDisk:
         self._device = os.open("/dev/fuse", os.O_RDWR)
         path.touch()
         options = f"fd={self._device},rootmode={stat.S_IFREG:o},user_id=0,group_id=0"
-        if _libc.mount(b"slow-disk", self._path, b"fuse", os.ST_RDONLY, options.encode()) != 0:
+        if _libc.mount(b"slow-disk", self._path, b"fuse", self.MOUNT_FLAGS, options.encode()) != 0:
             raise OSError(ctypes.get_errno(), f"mounting {path}")
         threading.Thread(target=self._serve, daemon=True).start()
 

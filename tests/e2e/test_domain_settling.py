@@ -82,8 +82,10 @@ def test_a_stranded_domain_is_not_given_an_empty_tpm(lab):
     assert not fleet.connection(end).listAllDomains()
 
     domain = fleet.connection(end).defineXML(definition(lab, "web"))
-    lab.gangway("vm", "settle", "web", "--on", end)
-    domain.create()
+    assert "--accept-state" in refusal(lab, 1, "settle", "web", "--on", end)
+    domain.undefine()
+    lab.gangway("vm", "settle", "web", "--on", end, "--accept-state")
+    fleet.domain(end, "web").create()
 
 
 def test_a_domain_that_is_defined_on_a_third_host_must_still_be_settled(lab):

@@ -7,7 +7,7 @@ import threading
 import nbd
 import pytest
 import slow_disk
-from domains import Fleet
+from domains import Fleet, disk
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
 from last_rounds import SOURCE, after_quiet_stop, patient_fleet, streamed
@@ -99,10 +99,11 @@ def test_an_abort_does_not_freeze_a_guest_whose_disks_server_has_stalled(lab):
 
 
 class StallingFile(slow_disk.SlowDisk):
+    STALLS = slow_disk._READ
     waiting = None  # a list of requests, while it stalls
 
     def _answer(self, request):
-        if self.waiting is not None and request[4] == slow_disk._READ:
+        if self.waiting is not None and request[4] == self.STALLS:
             return self.waiting.append(request)
         super()._answer(request)
 
@@ -121,6 +122,31 @@ def test_no_pause_begins_while_a_disks_file_system_has_stalled(lab):
         medium = f"""<disk type='file'><driver name='qemu' type='raw' cache='none'/><readonly/>
             <source file='{lab.folder}/medium'/><target dev='vda' bus='virtio'/></disk>"""
         start(lab, fleet, "web", devices=medium)
+        with after_quiet_stop(lab, "web") as (drain, _):
+            wait_until_it_runs_again(fleet)
+            file.waiting = []
+        assert_runs_until_abort(fleet, "vda")
+        file.release()
+        assert_moves(fleet, drain)
+    finally:
+        file.remove()
+
+
+class FileThatCannotFlush(StallingFile):
+    MOUNT_FLAGS = 0
+    STALLS = 20  # FSYNC
+
+    def _body(self, operation, arguments):
+        return b"" if operation == self.STALLS else super()._body(operation, arguments)
+
+
+@pytest.mark.skipif(not slow_disk.available(), reason="needs FUSE")
+def test_no_pause_begins_while_a_disks_file_system_reads_but_cannot_flush(lab):
+    file = FileThatCannotFlush(lab.folder / "image", bytes(1 << 20))
+    try:
+        fleet = patient_fleet(lab)
+        fleet.configure(list(fleet.uris), "guests", allow=[str(lab.folder / "image")])
+        start(lab, fleet, "web", devices=disk(lab.folder / "image"))
         with after_quiet_stop(lab, "web") as (drain, _):
             wait_until_it_runs_again(fleet)
             file.waiting = []

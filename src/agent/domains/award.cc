@@ -20,42 +20,6 @@ Task<> fence_for_award(DomainParts& parts, proto::GuestRecord record) {
   if (parts.files.find(file.guest().libvirt().uuid()) == nullptr) co_await parts.files.write(file);
 }
 
-Task<> require_state_of_arrival(DomainParts& parts, std::string uuid) {
-  const std::string host = parts.ledger.self().host;
-  const proto::MoveFile* found = parts.files.find(uuid);
-  if (found == nullptr || found->source() == host || !found->guest().libvirt().has_own_state() ||
-      found->guest().libvirt().is_shut_off())
-    co_return;
-  const proto::MoveFile file = *found;
-  const Path directory = parts.guests.directory_of(InstanceId{file.instance()});
-  const bool has_rebooted = file.boot_id() != parts.ledger.self().boot_id;
-  const bool lacks_it = co_await parts.libvirt.run([&](DomainHost& libvirt) {
-    const proto::LibvirtDomain& domain = file.guest().libvirt();
-    if (file.has_stamp() && libvirt.stamp_of(domain).definition != file.stamp()) return false;
-    const auto unmet = libvirt.check_needs({"equipped " + uuid, "stateless " + uuid});
-    // libvirt makes blank state as it prepares an arrival. A reboot removes the note that tells of
-    // that.
-    return !unmet[0].empty() ||
-           (!unmet[1].empty() && (has_rebooted || libvirt.state_of(domain, directory).never_ran));
-  });
-  if (!lacks_it) co_return;
-  if (has_rebooted) {
-    throw Error(Error::kConflict,
-                "{0} has a TPM or firmware variables, and {1} has rebooted, so it cannot tell "
-                "whether their "
-                "state had arrived. If the guest has run there, or can do without, `virsh define` "
-                "it again on "
-                "{1}, and repeat this command. Otherwise wait for {2}",
-                file.guest().name(), host, file.source());
-  }
-  throw Error(
-      Error::kConflict,
-      "{0} has a TPM or firmware variables, and its move has not brought their state to {1}. "
-      "Wait for {2}. Or, if the guest can do without, `virsh define` it again on {1}, and "
-      "repeat this command",
-      file.guest().name(), host, file.source());
-}
-
 Task<std::optional<proto::GuestRecord>> carry_out_award(DomainParts& parts, proto::MoveFile file,
                                                         proto::Verdict::Award award) {
   const std::string& name = file.guest().name();

@@ -9,10 +9,6 @@ namespace gangway::agent {
 // the Settler has carried out its award, or ended its wait.
 Task<> fence_for_award(DomainParts& parts, proto::GuestRecord record);
 
-// Throws Error::kConflict if a move has defined the domain here, but may not have brought its
-// state.
-Task<> require_state_of_arrival(DomainParts& parts, std::string uuid);
-
 // Returns the ledger's answer to the report that it is done. It is safe to repeat.
 Task<std::optional<proto::GuestRecord>> carry_out_award(DomainParts& parts, proto::MoveFile file,
                                                         proto::Verdict::Award award);

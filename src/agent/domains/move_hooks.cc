@@ -55,8 +55,12 @@ std::string MoveHooks::foresee_veto() const {
   return fmt::format("its host's before_move hook {} cannot be run", settings_.before_move[0]);
 }
 
+bool MoveHooks::runs_after(const proto::MoveFile& move) const {
+  return !settings_.after_move.empty() && !ledger::is_of_upgrade(move);
+}
+
 Task<> MoveHooks::after_move(proto::MoveFile move, std::string host) {
-  if (settings_.after_move.empty() || ledger::is_of_upgrade(move)) co_return;
+  if (!runs_after(move)) co_return;
   std::vector<std::string> environment = environment_of(move);
   environment.push_back("GANGWAY_HOST=" + host);
   environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()            ? "stopped"

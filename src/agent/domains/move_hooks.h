@@ -24,6 +24,7 @@ class MoveHooks {
   Task<std::string> before_move(proto::MoveFile move);  // why it is vetoed, or an empty text
   // As much of that as is known without running the hook, which may act. It blocks, on any thread.
   std::string foresee_veto() const;
+  bool runs_after(const proto::MoveFile& move) const;
   // `host` is where the guest runs now, and empty if it has stopped.
   Task<> after_move(proto::MoveFile move, std::string host);
 

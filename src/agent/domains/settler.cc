@@ -343,8 +343,8 @@ Task<> Settler::release(bool start) {
     if (parts_.nova != nullptr)
       co_await parts_.nova->claims().note_outcome(domain_.uuid(), /*has_moved=*/!has_won);
     std::string host = runs ? record_->owner() : "";
-    if (const proto::Verdict& later = record_->verdict(); !has_won && !later.keeper().empty())
-      host = later.is_shut_off() ? "" : later.keeper();
+    if (!has_won && parts_.hooks.runs_after(file_))
+      host = co_await parts_.ledger.unfenced().locate_domain(move_);
     co_await parts_.hooks.after_move(file_, host);
   }
   if (has_won && facts_.has_rebooted && facts_.process == Process::kNone)

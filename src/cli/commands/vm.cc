@@ -25,6 +25,7 @@ struct Options {
   std::optional<bool> isolated;
   bool all = false;
   bool ignore_silent_hosts = false;
+  bool accept_state = false;
   std::map<std::string, std::string> filters;  // as in api::ListVms
 };
 
@@ -143,6 +144,7 @@ void settle(Invocation& invocation, const Options& options) {
   check_name("a guest", options.name);
   api::SettleVm request;
   request.set_host(options.host);
+  request.set_accept_state(options.accept_state);
   request.set_ignore_silent_hosts(options.ignore_silent_hosts);
   for (const std::string& disk : options.disks) {
     const size_t sign = disk.find('=');
@@ -301,12 +303,14 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   auto* disks = add_value(command, "--disk", "TARGET=FILE", options->disks,
                           "For each writable disk: the file that the guest wrote last")
                     ->allow_extra_args(false);
+  auto* state = command->add_flag("--accept-state", options->accept_state,
+                                  "Its TPM and firmware variables on HOST may be old or blank");
   command->add_flag("--ignore-silent-hosts", options->ignore_silent_hosts,
                     "You know that it runs on none of the hosts that do not answer");
   command
       ->add_flag("--all", options->all,
                  "Each domain that an upgrade or a restore has fenced, on the host that has it")
-      ->excludes(name, keeper, disks);
+      ->excludes(name, keeper, disks, state);
   command->footer(
       "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
       "start`\n"

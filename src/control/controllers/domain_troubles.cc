@@ -41,21 +41,17 @@ std::string advice_to_settle(const proto::GuestDefinition& domain, const std::st
   std::string first, options;
   if (!has_its_state && !rivals.startable.empty())
     first += fmt::format("undefine it on {} or else name that host, ", some_of(rivals.startable));
-  if (!has_its_state && domain.libvirt().has_own_state()) {
-    first += "see whether it can do without its TPM's state and firmware variables, ";
-    if (others.startable.contains(host))
-      first += fmt::format("move away the older ones that {} may have, ", host);
-    first += fmt::format("define it on {} from `gangway vm definition {}`, ", host, name);
-  }
   if (!rivals.silent.empty())
     first += fmt::format("make sure that it does not run on {}, ", some_of(rivals.silent));
   for (const std::string& target : domain.libvirt().written_disks()) {
     if (is_name(target)) options += fmt::format(" --disk {}=FILE", target);
   }
+  std::string last = options.empty() ? "" : ", with the files that it wrote last";
+  if (!has_its_state && domain.libvirt().has_own_state())
+    last += ", adding --accept-state if it can do without its TPM's state and firmware variables";
   return fmt::format("{}{}run `gangway vm settle {} --on {}{}{}`{}", first,
                      first.empty() ? "" : "and ", name, host, options,
-                     rivals.silent.empty() ? "" : kIgnoreSilent,
-                     options.empty() ? "" : ", with the files that it wrote last");
+                     rivals.silent.empty() ? "" : kIgnoreSilent, last);
 }
 
 Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& move,

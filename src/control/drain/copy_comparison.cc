@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kContent = "content ";
 constexpr std::string_view kOptional = "optional ";
 constexpr char kUnopened[] = "unopened ";
+constexpr std::string_view kLocal = "local-";  // begins the sample of a file on a host's own disk
 constexpr char kUnknown[] = "?";
 constexpr char kUnreadable[] = "!";
 constexpr Duration kLeastTimeout = 2s;
@@ -18,21 +19,25 @@ using Digests = std::map<std::string, std::map<std::string, std::string>>;  // b
 struct Copy {
   const api::PlannedMove& move;
   std::string file;  // SAMPLE PATH
+  bool is_unopened = false;
   std::string name() const { return file.substr(file.find(' ') + 1); }
   std::string path() const { return excerpt(name()); }
 };
 
-std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan,
-                                  bool only_unopened) {
+bool is_of_content(const std::string& need) {
+  return need.starts_with(kContent) || need.starts_with(kOptional);
+}
+
+std::vector<Copy> possible_copies(const ClusterView& cluster, const Plan& plan) {
   std::vector<Copy> copies;
   for (const Plan::Step& step : plan.steps) {
     const proto::GuestRecord* guest = cluster.records.guest(step.move.guest());
     if (guest == nullptr || step.move.destination().empty()) continue;
     const auto& needs = guest->definition().libvirt().needs();
     for (const std::string& need : needs) {
-      if (!need.starts_with(kContent) && !need.starts_with(kOptional)) continue;
-      const Copy copy{step.move, need.substr(need.find(' ') + 1)};
-      if (!only_unopened || has(needs, kUnopened + copy.name())) copies.push_back(copy);
+      if (!is_of_content(need)) continue;
+      Copy& copy = copies.emplace_back(step.move, need.substr(need.find(' ') + 1));
+      copy.is_unopened = has(needs, kUnopened + copy.name());
     }
   }
   return copies;
@@ -59,15 +64,16 @@ Task<> ask_for(ClusterView& cluster, std::string kind, Digests& digests, Time de
 }  // namespace
 
 Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, const Plan& plan,
-                                    Time deadline, bool only_unopened) {
-  const std::vector<Copy> copies = possible_copies(cluster, plan, only_unopened);
+                                    Time deadline) {
+  const std::vector<Copy> copies = possible_copies(cluster, plan);
   if (copies.empty()) co_return CopyComparison();
   Digests duplicates, originals;
   for (const Copy& copy : copies) duplicates[copy.move.destination()][copy.file] = kUnknown;
   co_await ask_for(cluster, "duplicate ", duplicates, deadline);
-  // A file on shared storage has no copy, and nobody reads it.
+  // A file on shared storage has no copy, and nobody reads it. But a source always reads its own
+  // images of the next boot, since it saves their digests as a move opens.
   for (const Copy& copy : copies) {
-    if (!duplicates[copy.move.destination()][copy.file].empty())
+    if (copy.is_unopened || !duplicates[copy.move.destination()][copy.file].empty())
       originals[copy.move.source()][copy.file] = kUnknown;
   }
   co_await ask_for(cluster, "original ", originals, deadline);
@@ -76,9 +82,18 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, co
   for (const Copy& copy : copies) {
     const api::PlannedMove& move = copy.move;
     const std::string& duplicate = duplicates[move.destination()][copy.file];
-    if (duplicate.empty()) continue;
     const std::string& original = originals[move.source()][copy.file];
-    if (duplicate == kUnreadable || original == kUnreadable) {
+    const auto await_reading = [&](const std::string& host, const std::string& answer) {
+      int percent = 0;
+      if (answer.starts_with('=')) return;
+      const bool is_told =
+          answer.starts_with(kUnknown) && absl::SimpleAtoi(answer.substr(1), &percent);
+      comparison.readings[move.guest()][fmt::format("{} on {}", copy.path(), host)] =
+          is_told ? std::min(percent, 100) : 0;
+    };
+    if (duplicate.empty()) {
+      if (original.starts_with(kUnknown)) await_reading(move.source(), original);
+    } else if (duplicate == kUnreadable || original == kUnreadable) {
       comparison.undecided[move.guest()] =
           fmt::format("{} cannot read {}, to compare it with the other host's; its log says why",
                       original == kUnreadable ? move.source() : move.destination(), copy.path());
@@ -86,15 +101,8 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, co
       comparison.undecided[move.guest()] =
           fmt::format("{} has yet to be compared with its copy on {}; repeat the dry run",
                       copy.path(), move.destination());
-      auto& readings = comparison.readings[move.guest()];
-      for (const auto& [host, answer] :
-           {std::pair(move.source(), original), {move.destination(), duplicate}}) {
-        int percent = 0;
-        if (answer.starts_with('=')) continue;
-        const bool is_told =
-            answer.starts_with(kUnknown) && absl::SimpleAtoi(answer.substr(1), &percent);
-        readings[fmt::format("{} on {}", copy.path(), host)] = is_told ? std::min(percent, 100) : 0;
-      }
+      await_reading(move.source(), original);
+      await_reading(move.destination(), duplicate);
     } else if (duplicate != original) {
       checks.rule_out(
           move.guest(), move.destination(),
@@ -108,9 +116,15 @@ Task<CopyComparison> compare_copies(ClusterView& cluster, HostChecks& checks, co
   co_return comparison;
 }
 
-bool has_unopened_copy(const proto::GuestDefinition& guest) {
-  return std::ranges::any_of(guest.libvirt().needs(),
-                             [](const std::string& need) { return need.starts_with(kUnopened); });
+Comparing comparing_for(const proto::GuestDefinition& guest) {
+  Comparing most = Comparing::kNone;
+  for (const std::string& need : guest.libvirt().needs()) {
+    if (need.starts_with(kUnopened)) return Comparing::kOfNextBoot;
+    if (!is_of_content(need)) continue;
+    const bool is_local = std::string_view(need).substr(need.find(' ') + 1).starts_with(kLocal);
+    most = std::max(most, is_local ? Comparing::kLikely : Comparing::kUnlikely);
+  }
+  return most;
 }
 
 }  // namespace gangway::control

@@ -9,10 +9,14 @@ constexpr Duration kAnswerTimeout = 10s;
 
 bool CopyGate::lets_pass(const LeavingGuest& entry, const std::string& host) {
   const proto::GuestRecord* guest = state_.cluster.records.guest(entry.name);
-  if (guest == nullptr || !has_unopened_copy(guest->definition()) ||
-      value_at(passed_, entry.name) == host) {
+  const Comparing comparing =
+      guest != nullptr ? comparing_for(guest->definition()) : Comparing::kNone;
+  // A redirected move cannot wait. After a failure, a file may have changed or been slow to read.
+  const Comparing least = host != entry.destination   ? Comparing::kOfNextBoot
+                          : entry.retry.attempts == 0 ? Comparing::kLikely
+                                                      : Comparing::kUnlikely;
+  if (comparing < least || value_at(passed_, entry.name) == Pass(host, entry.retry.attempts))
     return true;
-  }
   if (host == entry.destination) held_.insert(entry.name);
   return false;
 }
@@ -31,8 +35,8 @@ Task<> CopyGate::ask_hosts(Names guests) {
     move.set_source(state_.guests.at(name).source);
     move.set_destination(state_.guests.at(name).destination);
   }
-  const CopyComparison found = co_await compare_copies(
-      state_.cluster, state_.survey.hosts(), plan, now() + kAnswerTimeout, /*only_unopened=*/true);
+  const CopyComparison found =
+      co_await compare_copies(state_.cluster, state_.survey.hosts(), plan, now() + kAnswerTimeout);
   for (const Plan::Step& step : plan.steps) {
     const std::string& name = step.move.guest();
     std::string& awaited = state_.guests.at(name).awaited_reading;
@@ -45,7 +49,8 @@ Task<> CopyGate::ask_hosts(Names guests) {
       state_.stall.restart(now());
     }
     // A file that cannot be read is for the move to report.
-    if (awaited.empty() && !found.ruled_out.contains(name)) passed_[name] = step.move.destination();
+    if (awaited.empty() && !found.ruled_out.contains(name))
+      passed_[name] = {step.move.destination(), state_.guests.at(name).retry.attempts};
   }
   state_.cluster.term.wake();
 }

@@ -4,8 +4,8 @@
 
 namespace gangway::control {
 
-// Holds a domain back while its source and its destination read their copies of an image of its
-// next boot. A move compares those too, but cannot wait for a large one. Loop only.
+// Holds a domain back while its source and its destination read their copies of a base image
+// or a medium. A move compares those too, but cannot wait for a large one. Loop only.
 class CopyGate {
  public:
   explicit CopyGate(DrainState& state) : state_(state) {}
@@ -15,13 +15,15 @@ class CopyGate {
   void step();
 
  private:
+  using Pass = std::pair<std::string, uint32_t>;  // a destination, and how many attempts had failed
+
   Task<> ask_hosts(Names guests);
 
   DrainState& state_;
   SoleTask asking_;
   Names held_;
-  std::map<std::string, std::string> passed_;  // by guest: the destination
-  std::map<std::string, int> furthest_;        // by reading, in percent
+  std::map<std::string, Pass> passed_;   // by guest
+  std::map<std::string, int> furthest_;  // by reading, in percent
 };
 
 }  // namespace gangway::control

@@ -111,7 +111,6 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
     settlement.check_former_keepers();
     settlement.check_no_rival();
     co_await settlement.check_storage();
-    co_await settlement.check_state();
     co_await settlement.check_keeper();
     co_await settlement.write(actor);
   }

@@ -139,14 +139,37 @@ Task<> Settlement::check_storage() {
   }
 }
 
-bool Settlement::may_have_run_it_last(const UnsettledMove& move) const {
+// Empty if neither the store nor the move's files show it. A definition shows nothing: `virsh
+// migrate` leaves one behind, with a TPM's state and firmware variables.
+std::string Settlement::last_host_after(const UnsettledMove& move) const {
   const proto::MoveRecord& record = move.record;
-  if (keeper == record.source() || keeper == record.domain().keeper()) return true;
-  if (keeper == record.destination())
-    return move.kind == kUnknown || record.handed_over_unix_ms() != 0;
-  // An older store does not know of the move that has taken it on from there.
-  return move.kind == kUnknown && survey.of(record.source()).listing &&
-         survey.of(record.destination()).listing;
+  const auto file_on = [&](const std::string& host) {
+    const std::optional<Listing>& there = survey.of(host).listing;
+    const proto::Inventory::Fence* file = there ? fence_of(*there, uuid) : nullptr;
+    return file != nullptr && file->move() == record.id() ? file : nullptr;
+  };
+  const auto *left = file_on(record.source()), *arrived = file_on(record.destination());
+  // A source whose disk was replaced or restored has made its file anew, with itself as both ends.
+  if (left != nullptr && left->destination() != record.destination()) return "";
+  if (left != nullptr && arrived != nullptr && arrived->never_ran()) return record.source();
+  if (move.kind == kUnknown) return ledger::is_of_upgrade(record) ? record.source() : "";
+  return ledger::is_returned(record) && arrived != nullptr ? record.destination()
+                                                           : record.domain().keeper();
+}
+
+// The state on the keeper's own disks counts only if the guest ran there last, or on the
+// administrator's word.
+proto::DefineDomain::State Settlement::state_to_require() const {
+  const auto was_awarded = [&](const UnsettledMove& move) {
+    const proto::Verdict& verdict = move.record.domain();
+    return move.kind == kDecided && verdict.has_award() && verdict.keeper() == keeper;
+  };
+  if (request.accept_state() || holders.running.contains(keeper) ||
+      std::ranges::all_of(moves, was_awarded))
+    return proto::DefineDomain::UNCHECKED;
+  const auto ended_there = [&](const auto& move) { return last_host_after(move) == keeper; };
+  return std::ranges::all_of(moves, ended_there) ? proto::DefineDomain::ANY_STORAGE
+                                                 : proto::DefineDomain::SHARED_STORAGE;
 }
 
 // An end of the move is about to undefine the domain, which may run without a definition.
@@ -165,32 +188,6 @@ Task<> Settlement::check_definition_lasts() {
     question.set_only_check(true);
     co_return co_await call_host(cluster, keeper, question);
   }
-}
-
-// `virsh migrate` leaves a TPM's state and firmware variables behind with the definition.
-Task<> Settlement::check_state() {
-  // Of a move that the store does not know, only a move file shows that it has come to this host.
-  const auto may_be_latest = [&](const UnsettledMove& move) {
-    const proto::Inventory::Fence* fence = fence_of(listing, uuid);
-    const bool has_its_file = fence != nullptr && fence->move() == move.record.id();
-    return may_have_run_it_last(move) &&
-           (move.kind != kUnknown || keeper == move.record.source() || has_its_file);
-  };
-  if (!listing.domains.contains(uuid) || has_latest_definition() ||
-      std::ranges::any_of(moves, may_be_latest))
-    co_return;
-  const std::vector needs{"stateless " + uuid, "vacant " + uuid};
-  const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
-  if (!unmet) throw Error(Error::kConflict, "{} does not answer", keeper);
-  // A definition that would have kept the move away has been made since, to do without that state.
-  const auto went_there = [&](const auto& move) { return move.record.destination() == keeper; };
-  const bool is_new = !unmet->back().empty() && std::ranges::any_of(moves, went_there);
-  if (unmet->front().empty() || is_new) co_return;
-  throw Error(Error::kConflict,
-              "{} {}, which may be older than the guest's. Wait for the host that ran {} last. Or "
-              "move that away, `virsh define` the domain there again, settle it, and put the state "
-              "that it is to have there before you start it",
-              keeper, unmet->front(), name);
 }
 
 // Has the keeper try all that it will have to do.
@@ -215,7 +212,11 @@ Task<> Settlement::check_keeper() {
   // XML that was defined by hand lacks the autostart and the checkpoints. But a move that the store
   // has forgotten may have ended there long ago, and its owner may have removed them since.
   const auto may_have_ended_there = [&](const UnsettledMove& move) {
-    return move.kind == kUnknown && may_have_run_it_last(move);
+    const proto::MoveRecord& record = move.record;
+    const Names named{record.source(), record.destination(), record.domain().keeper()};
+    const bool has_lost_no_end =
+        survey.of(record.source()).listing && survey.of(record.destination()).listing;
+    return move.kind == kUnknown && (named.contains(keeper) || has_lost_no_end);
   };
   const bool is_by_hand = !error && holders.startable.contains(keeper) &&
                           std::ranges::none_of(moves, may_have_ended_there);
@@ -227,6 +228,7 @@ Task<> Settlement::check_keeper() {
   *order.mutable_definition() = domain;
   order.mutable_definition()->set_name(name);
   order.set_only_check(true);
+  order.set_state(state_to_require());
   co_await call_host(cluster, keeper, order);
 }
 

@@ -25,11 +25,11 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
 struct Settlement {
   bool holds_only_copy() const;
   bool has_latest_definition() const;
-  bool may_have_run_it_last(const UnsettledMove& move) const;
+  std::string last_host_after(const UnsettledMove& move) const;
+  proto::DefineDomain::State state_to_require() const;
   void check_former_keepers() const;
   void check_no_rival() const;
   Task<> check_storage();
-  Task<> check_state();
   Task<> check_definition_lasts();
   Task<> check_keeper();
   Task<> write(std::string actor);

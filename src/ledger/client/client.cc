@@ -312,6 +312,14 @@ Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   return call<proto::SavedDomain>(std::move(request), kSlowOtherwise);
 }
 
+Task<std::string> Client::locate_domain(uint64_t move) {
+  constexpr Duration kTimeout = 15s;  // the coordinator asks several hosts
+  proto::LocateDomain request;
+  request.set_move(move);
+  co_return (co_await call<proto::DomainLocation>(request, kCallTimeout, Urgent::kNo, kTimeout))
+      .host();
+}
+
 Task<proto::NovaKeeper> Client::nova_keeper(std::string uuid) {
   proto::AskNovaKeeper request;
   request.set_uuid(std::move(uuid));

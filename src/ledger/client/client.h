@@ -47,6 +47,7 @@ class Client {
   Task<> check_shutdown(proto::CheckShutdown question);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
+  Task<std::string> locate_domain(uint64_t move);
   Task<proto::NovaKeeper> nova_keeper(std::string uuid);
   Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);

@@ -73,7 +73,7 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::retry_until_answered
   }
 }
 
-Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
+Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover, bool* has_record) {
   // The abort stands in for a request that the ledger refuses. It is safe at any moment, since the
   // first decision wins, and its answer shows the outcome.
   std::optional<proto::ChangeGuest> abort;
@@ -88,6 +88,7 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
       abort = abort_request(request.guest(), handover.move(), refusal->what());
       continue;
     }
+    if (has_record != nullptr) *has_record = record.has_value();
     const RunDecision decision = handover.on_answer(record);
     if (decision != RunDecision::kWait) co_return decision;
     if (!record && missing++ % 60 == 0) {

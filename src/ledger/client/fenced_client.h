@@ -32,7 +32,7 @@ class FencedLedgerClient {
   Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change,
                                                                Urgent urgent = Urgent::kSoon);
   // Never kWait, and never throws: only the ledger's record ends a handover.
-  Task<RunDecision> await_outcome(const Handover& handover);
+  Task<RunDecision> await_outcome(const Handover& handover, bool* has_record = nullptr);
 
  private:
   void note_epoch(const proto::GuestRecord& record);

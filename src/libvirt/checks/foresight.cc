@@ -22,6 +22,7 @@ constexpr size_t kLeastRoom = 2 * kKiB;
 constexpr size_t kLastRoom = 16 * kKiB;  // well short of what the ledger refuses
 constexpr size_t kBytesBesideNeed = 4;
 constexpr uint64_t kStartBytes = 4 * kMiB;  // of a sample
+constexpr char kDevice[] = "device";  // for the sample of a block device, which shows no change
 
 // Every host is asked, so none reads all of a large image. An image's start has its tables, and its
 // file systems' ids and times. Empty if the file cannot be read.
@@ -31,7 +32,8 @@ std::string sample_of(const Path& path) {
   static std::mutex mutex;
   static auto& known = *new std::map<std::string, std::string>;
   struct stat status{};
-  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return "";
+  if (::stat(path.c_str(), &status) != 0) return "";
+  if (!S_ISREG(status.st_mode)) return S_ISBLK(status.st_mode) ? kDevice : "";
   const uint64_t size = status.st_size;
   const std::string version = fmt::format("{} {} {} {}.{}", status.st_dev, status.st_ino, size,
                                           status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
@@ -102,10 +104,11 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
   }
   // This takes the place of the need `copy`, so it fits wherever that did.
   const auto add_content = [&](const std::string& name, const Path& path,
-                               const char* kind = "content") {
+                               bool is_optional = false) {
     const std::string sample = sample_of(path);
     if (sample.empty()) return;
     Originals::all().add(name);
+    const char* kind = is_optional || sample == kDevice ? "optional" : "content";
     std::string need =
         fmt::format("{} {}/{} {}", kind, storage_identity(path).value_or("gone"), sample, name);
     const auto copy = std::ranges::find(*domain.mutable_needs(),
@@ -119,14 +122,15 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
   // A disk on shared storage that this domain only reads may be one that another writes.
   for (const auto& found :
        offered.select_nodes("(devices/disk[readonly]|devices/disk//backingStore)"
-                            "/source[@file or @volume]")) {
+                            "/source[@file or @dev or @volume]")) {
     const pugi::xml_node source = found.node();
-    const std::string name =
-        source.attribute("file") ? source.attribute("file").value() : name_of_volume(source);
+    const std::string name = source.attribute("volume")
+                                 ? name_of_volume(source)
+                                 : source.select_node("@file|@dev").attribute().value();
     const Path path = file_named(connection, name);
-    if (is_on_network(source, path) || source.parent().select_node(kIsOptional)) continue;
+    if (is_on_network(source, path)) continue;
     if (source.select_node("parent::backingStore") || is_on_local_storage(path))
-      add_content(name, path);
+      add_content(name, path, !!source.parent().select_node(kIsOptional));
   }
   for (const pugi::xpath_node& data :
        offered.select_nodes("//backingStore//dataStore/source/@file"))
@@ -138,7 +142,7 @@ void add_foresight(virConnectPtr connection, pugi::xml_node live, pugi::xml_node
   for (const std::string& need : domain.needs()) {
     const std::string name = need.substr(need.find(' ') + 1);
     if (need.starts_with("unopened ") && !copies.contains(name))
-      add_content(name, file_named(connection, name), "optional");
+      add_content(name, file_named(connection, name), /*is_optional=*/true);
   }
   domain.add_needs("welcome " + mark_of(domain.uuid()));
   size_t bytes = domain.ByteSizeLong();
@@ -173,22 +177,21 @@ std::optional<std::string> foresee(virConnectPtr connection, const std::string& 
   if (kind == "medium") return why_no_medium(rest, allowed);
   if (kind == "original")
     return Originals::all().has(rest) ? tell_digest(file_named(connection, rest)) : "";
-  if (kind == "content" || kind == "duplicate") {
+  if (kind == "content" || kind == "optional" || kind == "duplicate") {
     // The file itself will do, even if a block job has written to it since the sample.
     const Path theirs = first;
     const Path file = file_named(connection, rest);
     if (file.empty() || !may_read(file) || storage_identity(file) == theirs.parent_path().string())
       return "";
     const std::string own = sample_of(file);
-    if (kind == "duplicate") {
-      std::error_code ignored;
-      const bool is_in_doubt =
-          own == theirs.filename() && std::filesystem::file_size(file, ignored) > kStartBytes;
-      return is_in_doubt ? tell_digest(file) : "";
-    }
+    const bool has_no_sample = own == kDevice && theirs.filename() == kDevice;
     std::error_code error;
     const uint64_t bytes = std::filesystem::file_size(file, error);
-    if (error) return fmt::format("has no file {}", rest);
+    if (kind == "duplicate") {
+      const bool is_in_doubt = has_no_sample || (own == theirs.filename() && bytes > kStartBytes);
+      return is_in_doubt ? tell_digest(file) : "";
+    }
+    if (error) return kind == "optional" ? "" : fmt::format("has no file {}", rest);
     if (std::to_string(bytes) != size_in(theirs.filename()))
       return fmt::format("has another file than the one that it reads at {}", rest);
     if (own.empty() || own == theirs.filename()) return "";

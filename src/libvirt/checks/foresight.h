@@ -5,7 +5,7 @@
 //   alone MARK *         the same for every file that it writes. The coordinator spells that out
 //   medium PATH          a file of the distribution's firmware may be its disk or its kernel
 //   content SAMPLE PATH  a file that it only reads has the same size, and the same sample
-//   optional SAMPLE PATH nothing. It stands for `content` if the file may be missing
+//   optional SAMPLE PATH likewise, if the host has such a file. A block device has no sample
 //   welcome MARK         its QEMU has not just refused the domain (refusals.h)
 //
 // A drain also has all of such a file read (control/drain/copy_comparison.h). It asks with the

@@ -94,18 +94,6 @@ void set_aside(virConnectPtr connection, const std::string& uuid, const Path& pa
   if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
 }
 
-std::string list_state(virConnectPtr connection, const std::string& uuid, const char* verb,
-                       bool (*is_meant)(const Path&)) {
-  const DomainHandle domain = find_domain(connection, uuid);
-  if (!domain) return "";
-  std::vector<std::string> found;
-  for (const Belonging& state : state_files_of(versions_of(domain).last_child())) {
-    if (is_meant(state.path))
-      found.push_back(fmt::format("{} at {}", name_of_state(state), state.path.string()));
-  }
-  return found.empty() ? "" : fmt::format("{} {}", verb, fmt::join(found, " and "));
-}
-
 }  // namespace
 
 // A disk of this host's own is marked too, since this host may serve it to others.
@@ -137,15 +125,6 @@ void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const
   if (DomainHandle(virDomainLookupByName(connection, name.c_str()))) return;
   if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
   for (const Path& path : found) set_aside(connection, uuid, path, allowed);
-}
-
-std::string why_not_stateless(virConnectPtr connection, const std::string& uuid) {
-  return list_state(connection, uuid, "has", is_on_local_storage);
-}
-
-std::string why_not_equipped(virConnectPtr connection, const std::string& uuid) {
-  return list_state(connection, uuid, "lacks",
-                    [](const Path& path) { return !storage_identity(path); });
 }
 
 }  // namespace gangway::libvirt

@@ -17,11 +17,4 @@ void show_reach_of_state(const std::string& host, pugi::xml_node domain);
 // only state that is new to it counts.
 void set_left_state_aside(virConnectPtr connection, pugi::xml_node domain, const Allowed& allowed);
 
-// Two needs about this host's own definition of a domain. The calls are as Needs::why_unmet().
-//
-//   stateless UUID     it would find no such state on this host's own disks
-//   equipped UUID      it would find all the state that it uses
-std::string why_not_stateless(virConnectPtr connection, const std::string& uuid);
-std::string why_not_equipped(virConnectPtr connection, const std::string& uuid);
-
 }  // namespace gangway::libvirt

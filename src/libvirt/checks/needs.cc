@@ -10,7 +10,6 @@
 #include "libvirt/checks/huge_pages.h"
 #include "libvirt/checks/keys.h"
 #include "libvirt/checks/labelled_files.h"
-#include "libvirt/checks/left_state.h"
 #include "libvirt/checks/next_boot.h"
 #include "libvirt/checks/same_servers.h"
 #include "libvirt/checks/variables_links.h"
@@ -164,7 +163,8 @@ std::string Needs::place_of(const std::string& need) {
   if (kind == "ceph") return "Ceph";
   if (kind == "server" || kind == "cluster") return "DNS";
   if (kind == "alone") word(words);
-  const bool is_of_content = Set{"content", "original", "duplicate", "whole"}.contains(kind);
+  const bool is_of_content =
+      Set{"content", "optional", "original", "duplicate", "whole"}.contains(kind);
   if (is_of_content || Set{"storage", "copy", "volume", "alone", "label"}.contains(kind)) {
     word(words);
   } else if (!Set{"file", "read", "write", "medium", "listed", "variables"}.contains(kind)) {
@@ -197,9 +197,11 @@ std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const 
 std::string Needs::why_unmet(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
-  if (kind == "boot" || kind == "unopened" || kind == "optional") return "";
-  if (kind == "stateless") return why_not_stateless(connection_, word(words));
-  if (kind == "equipped") return why_not_equipped(connection_, word(words));
+  if (kind == "boot" || kind == "unopened") return "";
+  if (kind == "active") {
+    const DomainHandle domain = find_domain(connection_, word(words));
+    return domain && virDomainIsActive(domain.get()) == 1 ? "" : "does not run it";
+  }
   if (kind == "whole") return foresee_whole(connection_, need, allowed_);
   if (kind == "apart") return why_not_apart(connection_, word(words));
   if (std::string print; kind == "key" && words >> print)

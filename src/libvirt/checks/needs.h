@@ -15,9 +15,10 @@
 //   autostart --once   its libvirt knows of that
 //   boot BYTES         free memory for the next boot, which autostart begins. The agent answers it
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
+//   active UUID        that domain has a QEMU there
 //
 // So is each access of access.h, and each need of foresight.h, next_boot.h, keys.h, ceph.h,
-// same_servers.h, labelled_files.h, left_state.h and variables_links.h.
+// same_servers.h, labelled_files.h and variables_links.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 
 #include <sstream>
-#include <thread>
 
 #include "libvirt/storage/content.h"
 #include "libvirt/storage/identity.h"
@@ -18,8 +17,7 @@ constexpr Duration kPatienceOfPlan = 1s;
 
 // Nothing if the file is still being read then.
 std::optional<std::string> digest_by(Time deadline, const Path& path) {
-  std::optional<std::string> digest;
-  while (!(digest = poll_digest(path)) && now() < deadline) std::this_thread::sleep_for(10ms);
+  const std::optional<std::string> digest = poll_digest(path, deadline);
   return digest ? std::optional(absl::BytesToHexString(*digest)) : std::nullopt;
 }
 

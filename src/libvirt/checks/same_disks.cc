@@ -1,23 +1,19 @@
 #include "libvirt/checks/same_disks.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
-#include <atomic>
-#include <map>
 #include <thread>
 
 #include "libvirt/connection/status.h"
 #include "libvirt/connection/xml.h"
 #include "libvirt/storage/content.h"
-#include "libvirt/storage/detached.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/tpm.h"
 
 namespace gangway::libvirt {
 namespace {
 
-// A longer reading goes on in the background, and a later attempt finds its result.
+// A longer reading goes on in the background, and the drain awaits it before the next attempt.
 constexpr Duration kMaxWaitForDigests = 20s;
 
 // Storage that hangs holds up these calls, but none that resumes or ends the domain.
@@ -56,75 +52,35 @@ void check_not_rewritten(const std::vector<OpenDisk>& copies,
   }
 }
 
-struct Reading {
-  std::shared_future<std::string> digest;
-  std::pair<int64_t, int64_t> ctime;  // the file's, when the reading began
-  std::shared_ptr<std::atomic<bool>> was_used = std::make_shared<std::atomic<bool>>();
-};
-
-// Many domains have one base image, so each version of a file is read once. A block device shows no
-// version, and its digest is kept for a few minutes. For the work of a Connection's call.
-//
-// Only its ctime tells of a file that was overwritten and given its old time of change. But libvirt
-// may label the file anew for each attempt, so a reading serves at least one, or no long reading
-// would ever be of use.
-Reading begin_digest(const OpenDisk& disk) {
-  constexpr size_t kMaxKept = 4096;
-  static std::mutex mutex;
-  static auto& known = *new std::map<std::string, Reading>;
-
-  File file(::open(disk.descriptor.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), disk.path);
-  struct stat status{};
-  if (::fstat(file.descriptor(), &status) != 0) {
+// Empty while the file is being read. For the work of a Connection's call.
+std::string known_digest(const OpenDisk& disk) {
+  const File file(::open(disk.descriptor.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), disk.path);
+  const Path held = fmt::format("/proc/self/fd/{}", file.descriptor());
+  if (file && storage_identity(held) != disk.facts.identity())
+    throw Error(Error::kConflict, "its disks were changed during its move");
+  const std::optional<std::string> digest = file ? poll_digest(held) : "";
+  if (digest && digest->empty()) {
     throw Error(Error::kNoRoom, "root cannot read {:.200}, to compare it with the other host's",
                 disk.path.string());
   }
-  if (storage_identity(fmt::format("/proc/self/fd/{}", file.descriptor())) !=
-      disk.facts.identity()) {
-    throw Error(Error::kConflict, "its disks were changed during its move");
-  }
-  const std::string version =
-      fmt::format("{} {} {}.{} {}", disk.facts.identity(), status.st_size, status.st_mtim.tv_sec,
-                  status.st_mtim.tv_nsec, S_ISREG(status.st_mode) ? 0 : unix_ms() / 600'000);
-  const std::lock_guard lock(mutex);
-  if (known.size() >= kMaxKept) known.clear();
-  const std::pair<int64_t, int64_t> ctime(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  const auto old = known.find(version);
-  if (old == known.end() || (old->second.ctime != ctime && *old->second.was_used)) {
-    auto digest = run_detached([file = std::move(file), version]() mutable {
-      try {
-        return digest_of_content(File(std::move(file)));
-      } catch (const Error&) {
-        const std::lock_guard failed(mutex);
-        known.erase(version);
-        throw;
-      }
-    });
-    known[version] = {std::move(digest), ctime};
-  }
-  return known[version];
+  return digest.value_or("");
 }
 
 std::vector<std::string> digests_of(const std::string& uri, const std::string& uuid,
                                     const std::vector<OpenDisk>& disks) {
   if (disks.empty()) return {};
-  const Time deadline = now() + kMaxWaitForDigests;
-  const auto readings = call(uri, uuid, [disks](virConnectPtr) {
-    std::vector<Reading> begun(disks.size());
-    std::ranges::transform(disks, begun.begin(), begin_digest);
-    return begun;
-  });
-  std::vector<std::string> digests;
-  for (size_t i = 0; i < disks.size(); ++i) {
-    if (readings[i].digest.wait_for(deadline - now()) != std::future_status::ready) {
-      throw Error(Error::kFailed,
-                  "{:.200} is still being read, to compare it with the other host's",
-                  disks[i].path.string());
-    }
-    digests.push_back(readings[i].digest.get());
+  for (const Time deadline = now() + kMaxWaitForDigests;; std::this_thread::sleep_for(10ms)) {
+    std::vector<std::string> digests = call(uri, uuid, [disks](virConnectPtr) {
+      std::vector<std::string> known(disks.size());
+      std::ranges::transform(disks, known.begin(), known_digest);
+      return known;
+    });
+    const auto unread = std::ranges::find(digests, "");
+    if (unread == digests.end()) return digests;
+    if (now() < deadline) continue;
+    throw Error(Error::kFailed, "{:.200} is still being read, to compare it with the other host's",
+                disks[unread - digests.begin()].path.string());
   }
-  for (const Reading& reading : readings) *reading.was_used = true;
-  return digests;
 }
 
 // Does to the XML what libvirt has done in Prepare. Returns how many of the offer's files that

@@ -28,11 +28,12 @@ bool comes_true(Time deadline, const std::function<bool()>& condition) {
   return true;
 }
 
-// An error is an answer too.
-void read_past_cache(const Path& path) {
-  const File file(::open(path.c_str(), O_RDONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC));
+// An error is an answer too. Storage may still read while it cannot write, and a stop flushes.
+void try_file(const OpenDisk& disk) {
+  const File file(::open(disk.descriptor.c_str(), O_RDONLY | O_DIRECT | O_NONBLOCK | O_CLOEXEC));
   alignas(kPageSize) char block[kPageSize];
   std::ignore = ::read(file.descriptor(), block, sizeof block);
+  if (disk.facts.written()) ::fdatasync(file.descriptor());
 }
 
 // Only QEMU can reach a disk on the network. It does not wait for this read, but counts it.
@@ -94,7 +95,7 @@ std::string find_stalled_disk(virConnectPtr connection, const std::string& uuid,
   if (state_of(domain.get()).state != VIR_DOMAIN_RUNNING) return "";
   const Time deadline = now() + kPatience;
   for (const OpenDisk& file : files) {
-    const auto read = run_detached([path = file.descriptor] { read_past_cache(path); });
+    const auto read = run_detached([file] { try_file(file); });
     if (read.wait_for(deadline - now()) != std::future_status::ready) return file.facts.name();
   }
   const pugi::xml_document xml = xml_without_waiting(domain);

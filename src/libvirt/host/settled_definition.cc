@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
-#include <sys/stat.h>
 
 #include "libvirt/checks/arrival_claim.h"
 #include "libvirt/checks/foreign_xml.h"
@@ -16,22 +15,17 @@
 #include "libvirt/inventory/description.h"
 #include "libvirt/inventory/kept_copies.h"
 #include "libvirt/migration/autostart.h"
+#include "libvirt/storage/belongings.h"
 #include "libvirt/storage/identity.h"
 #include "libvirt/storage/kept_state.h"
 
 namespace gangway::libvirt {
 namespace {
 
-int64_t defined_unix_ms(const DomainHandle& domain) {
-  const Path file = Path(kDefinitions) / fmt::format("{}.xml", virDomainGetName(domain.get()));
-  struct stat status{};
-  if (::stat(file.c_str(), &status) != 0) return 0;
-  return status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000;
-}
-
 struct Settling {
   std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
   void name_disks(pugi::xml_node domain) const;
+  void require_own_state(const DomainHandle& own) const;
   void keep_as_it_is(const DomainHandle& own) const;
   void change_own(const DomainHandle& own) const;
   void require_named_parts(pugi::xml_node domain) const;
@@ -98,6 +92,13 @@ void Settling::name_disks(pugi::xml_node domain) const {
       at == 0 ? "" : fmt::format(" at {:%F %T} UTC", fmt::gmtime(at / 1000)), guest, host, options);
 }
 
+// Unless the guest ran here last, this host's definition may be from before it got its TPM.
+void Settling::require_own_state(const DomainHandle& own) const {
+  require_state(versions_of(own).last_child(), request, host);
+  if (request.has_saved() && request.state() == proto::DefineDomain::SHARED_STORAGE)
+    require_state(parse_foreign_xml(unpack_xml(request.saved())).first_child(), request, host);
+}
+
 // The other hosts are about to undefine the domain, so this one must have all that they have.
 void Settling::keep_as_it_is(const DomainHandle& own) const {
   if (!own || is_placeholder(virDomainGetName(own.get())))
@@ -118,10 +119,6 @@ void Settling::change_own(const DomainHandle& own) const {
                 "guest has not run since that save",
                 guest, host, memory.string());
   }
-  // Only a definition that was made after the move says that the guest can do without its state.
-  if (request.only_check() && request.saved().author() != host &&
-      defined_unix_ms(own) < request.saved().saved_unix_ms())
-    require_state(parse_foreign_xml(unpack_xml(request.saved())).first_child(), request, host);
   const pugi::xml_document xml =
       parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
   name_disks(xml.first_child());
@@ -183,10 +180,11 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
                 "libvirt on {} lists it as active, but it has no QEMU; restart that libvirtd",
                 host);
   }
+  const bool has_own = own && is_defined(own) && !is_placeholder(here.name());
+  if (has_own) settling.require_own_state(own);
   if (request.award().as_it_is()) return settling.keep_as_it_is(own);
   unpack_checkpoints(request.saved());  // so that bad ones refuse the request
-  own&& is_defined(own) && !is_placeholder(here.name()) ? settling.change_own(own)
-                                                        : settling.define_saved();
+  has_own ? settling.change_own(own) : settling.define_saved();
   if (request.only_check() || !request.award().defines()) return;
   const DomainHandle defined = get_domain(connection, settling.uuid);
   add_checkpoints(defined, request.saved());

@@ -20,6 +20,7 @@
 #include "libvirt/migration/notes.h"
 #include "libvirt/migration/spare_mark.h"
 #include "libvirt/migration/variables.h"
+#include "libvirt/storage/content.h"
 #include "libvirt/storage/detached.h"
 #include "libvirt/storage/owner_watch.h"
 #include "libvirt/storage/owners.h"
@@ -82,9 +83,22 @@ std::shared_ptr<OwnerWatch> guard_owners(const std::string& uri, const std::stri
   return Connection::shared(uri).call("looking at its files' owners", uuid, work);
 }
 
+std::shared_ptr<void> keep_digests(const std::string& uri, const std::string& uuid,
+                                   const std::string& checked) {
+  const auto work = [checked](virConnectPtr to) {
+    std::vector<Path> paths;
+    for (const std::string& access : accesses_of(to, parse_xml(checked).child("domain"))) {
+      if (access.starts_with("read ")) paths.emplace_back(access.substr(access.find(' ') + 1));
+    }
+    return expect_labelling(paths);
+  };
+  return Connection::shared(uri).call("looking at its images", uuid, work);
+}
+
 std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
                                         const proto::LibvirtDomain& domain, const Path& notes,
-                                        const proto::DomainOffer& offer) {
+                                        const proto::DomainOffer& offer,
+                                        std::shared_ptr<void>& labelling) {
   throw_if_refused(domain.uuid());
   const Allowed allowed = allowed_to_sender(settings, domain);
   const std::string checked =
@@ -116,6 +130,7 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
   }
   const std::vector<Path> shared_files = find_shared_files(settings, domain, checked, offer);
   const auto watch = guard_owners(settings.libvirt_uri, domain.uuid(), checked, allowed);
+  labelling = keep_digests(settings.libvirt_uri, domain.uuid(), checked);
   variables::expect(notes, checked, allowed);
   if (offer.autostart()) {
     Connection::shared(settings.libvirt_uri)
@@ -124,7 +139,7 @@ std::unique_ptr<DestinationJob> prepare(const guest::Settings& settings,
   }
   ArrivalNote(notes).write_never_ran();
   replace_unsynced_file(notes / kPreparing, "");
-  mark_as_spare(domain.uuid(), shared_files);
+  mark_as_spare(domain.uuid(), shared_files, watch->noted());
   try {
     auto job = std::make_unique<DestinationJob>(settings.libvirt_uri, domain.uuid(), domain.name(),
                                                 checked, checked_cookie(offer.cookie()));
@@ -160,10 +175,11 @@ Incoming::Incoming(const guest::Settings& settings, const proto::LibvirtDomain& 
       notes_(notes),
       offer_(parse<proto::DomainOffer>(offer)),
       allowed_(allowed_to_sender(settings, domain)),
-      job_(prepare(settings, domain, notes, offer_)) {}
+      job_(prepare(settings, domain, notes, offer_, labelling_)) {}
 
 void Incoming::take_up(const guest::Process& qemu, const DomainMemory& memory,
                        const ImageLinks& images) {
+  const std::shared_ptr<void> labelling = std::move(labelling_);
   memory_ = &memory;
   images_ = &images;
   qemu_ = qemu;

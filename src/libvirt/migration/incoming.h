@@ -54,7 +54,8 @@ class Incoming final : public guest::Arrival {
   const Path notes_;
   const proto::DomainOffer offer_;
   const Allowed allowed_;
-  std::mutex mutex_;  // for the next
+  std::shared_ptr<void> labelling_;  // until take_up(): see expect_labelling()
+  std::mutex mutex_;                 // for the next
   std::shared_ptr<DestinationJob> job_;
   std::string answer_;
   std::optional<DestinationDisks> disks_;

@@ -9,11 +9,17 @@ namespace gangway::libvirt {
 namespace {
 
 // A mark is the folder UUID, with a symbolic link to each file. The hook lists its own mounts
-// likewise in UUID.mounted, so the next libvirtd removes any that a dying one has left.
+// likewise in UUID.mounted, so the next libvirtd removes any that a dying one has left. A link
+// named .NUMBER-DEVICE:INODE-USER:GROUP has a file's owner.
 constexpr char kMarks[] = "/run/libvirt/gangway-spare";
 
 constexpr char kScript[] = R"sh(mark="{0}/${{uuid:-unknown}}"
 if [ "$2" = stopped ]; then
+  for file in "$mark"/.*-*-*; do
+    [ -f "$file" ] && [ -O "$file" ] && {{
+      case ${{file##*/}} in .*-"$(stat -Lc %d:%i /proc/self/fd/3)"-*) chown "${{file##*-}}" /proc/self/fd/3 ;; esac
+    }} 3<"$file"
+  done
   for file in "$mark"/*; do
     [ -f "$file" ] && [ -w "$file" ] && mkdir -p "$mark.mounted" &&
       cp -P "$file" "$mark.mounted" && mount -n --bind -o ro "$file" "$file"
@@ -33,15 +39,22 @@ constexpr char kScriptForLeftovers[] = R"sh(unmount() {{
 
 }  // namespace
 
-void mark_as_spare(const std::string& uuid, const std::vector<Path>& files) {
-  if (files.empty()) return;
+void mark_as_spare(const std::string& uuid, const std::vector<Path>& files,
+                   const std::map<Path, struct stat>& owned) {
+  if (files.empty() && owned.empty()) return;
   remove_spare_mark(uuid);
   const Path mark = Path(kMarks) / uuid;
   ::mkdir(kMarks, 0700);
   ::mkdir(mark.c_str(), 0700);
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (::symlink(files[i].c_str(), (mark / std::to_string(i)).c_str()) != 0)
+  const auto link = [&](const Path& file, const std::string& name) {
+    if (::symlink(file.c_str(), (mark / name).c_str()) != 0)
       throw system_error("writing " + mark.string());
+  };
+  size_t number = 0;
+  for (const Path& file : files) link(file, std::to_string(number++));
+  for (const auto& [file, status] : owned) {
+    link(file, fmt::format(".{}-{}:{}-+{}:+{}", number++, status.st_dev, status.st_ino,
+                           status.st_uid, status.st_gid));
   }
 }
 

@@ -8,13 +8,19 @@
 // The hook removes the mark with the copy. Any thread may call. No call touches the files' storage.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <map>
 #include <vector>
 
 #include "base/file.h"
 
 namespace gangway::libvirt {
 
-void mark_as_spare(const std::string& uuid, const std::vector<Path>& files);  // throws Error
+// A start that fails can give files to root before any hook runs. The hook gives those of `owned`
+// back. Throws Error.
+void mark_as_spare(const std::string& uuid, const std::vector<Path>& files,
+                   const std::map<Path, struct stat>& owned = {});
 void remove_spare_mark(const std::string& uuid);
 
 // The lines of the hook that heed the mark, in this order. They need libvirt's arguments. The first

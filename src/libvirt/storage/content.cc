@@ -19,13 +19,51 @@ namespace {
 constexpr size_t kMaxKept = 4096;
 constexpr size_t kMaxReadings = 8;  // at once; storage that hangs keeps their threads
 constexpr Duration kRetryDelay = 30s;
+constexpr Duration kLifeOfDevicesDigest = 10min;
+
+struct Version {
+  explicit Version(const struct stat& status) : is_device(S_ISBLK(status.st_mode)) {
+    // QEMU has its own nodes for devices.
+    file = is_device ? FileId(status.st_rdev, 0) : FileId(status.st_dev, status.st_ino);
+    if (is_device) return;
+    written = {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+    ctime = {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  }
+
+  bool is_device;
+  FileId file;
+  std::array<int64_t, 3> written{};
+  std::array<int64_t, 2> ctime{};
+};
+
+struct Reading {
+  bool is_of(const Version& present) {
+    if (present.written != version.written) return false;
+    if (!labelling.expired()) version.ctime = present.ctime;
+    return present.ctime == version.ctime;
+  }
+  bool has_expired() const {
+    if (digest->empty()) return now() >= *ended + kRetryDelay;
+    return version.is_device && now() >= *ended + kLifeOfDevicesDigest;
+  }
+
+  Version version;
+  std::optional<std::string> digest{};  // it stays empty while a failed reading is repeated
+  std::optional<Time> ended{};
+  int percent = 0;
+  std::weak_ptr<void> labelling{};
+};
 
 // It is never destroyed, since a reading may outlast main().
 struct Digests {
+  Reading* find(const Version& version) {
+    const auto found = readings.find(version.file);
+    return found != readings.end() ? &found->second : nullptr;
+  }
+
   std::mutex mutex;
-  std::map<std::string, std::string> known;  // by version of a file
-  std::map<std::string, Time> failed;        // the same, and when
-  std::map<FileId, int> being_read;          // and how many percent have been
+  std::map<FileId, Reading> readings;  // none is removed or replaced before it has ended
+  size_t under_way = 0;
 };
 
 Digests& all_digests() {
@@ -44,63 +82,83 @@ std::string read_and_digest(const File& file, const auto& note_offset) {
   return std::string(as_text(chain[0].bytes));
 }
 
+void carry_out(Reading& reading, File file) {
+  Digests& digests = all_digests();
+  std::string digest;
+  try {
+    const uint64_t size = std::max<off_t>(::lseek(file.descriptor(), 0, SEEK_END), 1);
+    digest = read_and_digest(File(std::move(file)), [&](uint64_t at) {
+      const std::lock_guard lock(digests.mutex);
+      reading.percent = static_cast<int>(at * 100 / size);
+    });
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+  const std::lock_guard lock(digests.mutex);
+  reading.digest = digest;
+  reading.ended = now();
+  --digests.under_way;
+}
+
+std::optional<std::string> look_up_or_begin(const Path& path) {
+  File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
+  struct stat status{};
+  if (::fstat(file.descriptor(), &status) != 0 ||
+      !(S_ISREG(status.st_mode) || S_ISBLK(status.st_mode))) {
+    spdlog::warn("{} cannot be opened as a regular file or a block device", path.string());
+    return "";
+  }
+  const Version version(status);
+  Digests& digests = all_digests();
+  const std::lock_guard lock(digests.mutex);
+  std::optional<std::string> meanwhile;
+  if (Reading* last = digests.find(version)) {
+    const bool is_current = last->is_of(version);
+    if (is_current && !(last->ended && last->has_expired())) return last->digest;
+    if (!last->ended) return std::nullopt;
+    if (is_current && last->digest->empty()) meanwhile = "";
+  }
+  if (digests.under_way >= kMaxReadings) return meanwhile;
+  if (digests.readings.size() >= kMaxKept)
+    std::erase_if(digests.readings, [](const auto& each) { return each.second.ended.has_value(); });
+  Reading& reading =
+      digests.readings.insert_or_assign(version.file, Reading{version, meanwhile}).first->second;
+  std::thread(carry_out, std::ref(reading), std::move(file)).detach();
+  ++digests.under_way;
+  return meanwhile;
+}
+
+std::optional<Version> version_of(const Path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? std::optional(Version(status)) : std::nullopt;
+}
+
 }  // namespace
 
-std::string digest_of_content(const File& file) {
-  return read_and_digest(file, [](uint64_t) {});
+std::optional<std::string> poll_digest(const Path& path, Time deadline) {
+  std::optional<std::string> digest;
+  while (!(digest = look_up_or_begin(path)) && now() < deadline) std::this_thread::sleep_for(10ms);
+  return digest;
 }
 
 int percent_read(const Path& path) {
-  const FileId inode = file_id(path).value_or(FileId());
-  Digests& digests = all_digests();
-  const std::lock_guard lock(digests.mutex);
-  return digests.being_read.contains(inode) ? digests.being_read[inode] : 0;
+  const std::optional<Version> version = version_of(path);
+  const std::lock_guard lock(all_digests().mutex);
+  const Reading* reading = version ? all_digests().find(*version) : nullptr;
+  return reading != nullptr && !reading->ended ? reading->percent : 0;
 }
 
-std::optional<std::string> poll_digest(const Path& path) {
-  Digests& digests = all_digests();
-  File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), path);
-  struct stat status{};
-  if (::fstat(file.descriptor(), &status) != 0 || !S_ISREG(status.st_mode)) {
-    spdlog::warn("{} cannot be opened as a regular file", path.string());
-    return "";
+std::shared_ptr<void> expect_labelling(const std::vector<Path>& paths) {
+  const auto holds = std::make_shared<std::vector<std::shared_ptr<void>>>();
+  for (const Path& path : paths) {
+    const std::optional<Version> version = version_of(path);
+    const std::lock_guard lock(all_digests().mutex);
+    Reading* reading = version ? all_digests().find(*version) : nullptr;
+    if (reading == nullptr || !reading->is_of(*version)) continue;
+    std::shared_ptr<void>& hold = holds->emplace_back(reading->labelling.lock());
+    if (!hold) reading->labelling = hold = std::make_shared<char>();
   }
-  const FileId inode(status.st_dev, status.st_ino);
-  const std::string version =
-      fmt::format("{} {} {} {}.{}", status.st_dev, status.st_ino, status.st_size,
-                  status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-  const std::lock_guard lock(digests.mutex);
-  if (digests.known.contains(version)) return digests.known[version];
-  std::optional<std::string> meanwhile;
-  if (const auto failure = digests.failed.find(version); failure != digests.failed.end()) {
-    if (now() < failure->second + kRetryDelay) return "";
-    meanwhile = "";
-  }
-  if (digests.being_read.size() >= kMaxReadings || digests.being_read.contains(inode))
-    return meanwhile;
-  std::thread([&digests, file = std::move(file), inode, version, size = status.st_size] {
-    std::string digest;
-    try {
-      digest = read_and_digest(file, [&](uint64_t at) {
-        const std::lock_guard reading(digests.mutex);
-        digests.being_read[inode] = static_cast<int>(at * 100 / (size + 1));
-      });
-    } catch (const Error& error) {
-      spdlog::warn("{}", error.what());
-    }
-    const std::lock_guard ended(digests.mutex);
-    digests.being_read.erase(inode);
-    if (digests.known.size() >= kMaxKept) digests.known.clear();
-    if (digests.failed.size() >= kMaxKept) digests.failed.clear();
-    if (digest.empty()) {
-      digests.failed[version] = now();
-    } else {
-      digests.known[version] = digest;
-      digests.failed.erase(version);
-    }
-  }).detach();
-  digests.being_read[inode] = 0;
-  return meanwhile;
+  return holds;
 }
 
 }  // namespace gangway::libvirt

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <libvirt/virterror.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
@@ -172,10 +173,21 @@ Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
   const auto pool =
       own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),
           virStoragePoolFree);
-  const auto volume =
-      own(check(virStorageVolLookupByName(pool.get(), source.attribute("volume").value())),
-          virStorageVolFree);
-  return take(virStorageVolGetPath(volume.get()));
+  const Path name = source.attribute("volume").value();
+  const auto volume = own(virStorageVolLookupByName(pool.get(), name.c_str()), virStorageVolFree);
+  if (volume) return take(virStorageVolGetPath(volume.get()));
+  // An optional medium counts as a file that is missing, since it may be there again at a boot.
+  const bool may_be_missing = virGetLastErrorCode() == VIR_ERR_NO_STORAGE_VOL &&
+                              source.parent().select_node(kIsOptional) && !name.has_parent_path();
+  const Error missing = last_error();
+  if (!may_be_missing) throw Error(missing);
+  const pugi::xml_document xml = parse_xml(take(virStoragePoolGetXMLDesc(pool.get(), 0)));
+  const Path folder =
+      pugi::xpath_query(
+          "pool[@type='dir' or @type='fs' or @type='netfs' or @type='logical']/target/path")
+          .evaluate_string(xml);
+  if (folder.empty()) throw Error(missing);
+  return folder / name;
 }
 
 // Each attribute counts, whatever the type says, since the XML may be another host's.

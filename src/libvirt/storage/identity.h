@@ -9,6 +9,11 @@
 
 namespace gangway::libvirt {
 
+// An XPath condition on a <disk>: libvirt empties that drive at a destination that lacks its file.
+inline constexpr char kIsOptional[] =
+    "self::disk[@device='cdrom' or @device='floppy']"
+    "[source/@startupPolicy='optional' or source/@startupPolicy='requisite']";
+
 // Returns a word that two hosts have in common if they reach the same directory, file or block
 // device by these paths. Nothing if there is no such path. A mirror that is mounted under the same
 // name may have that word too: see ImageLinks::check_seen().

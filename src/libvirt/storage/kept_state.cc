@@ -82,21 +82,22 @@ void keep_tpm_of_spare(const std::string& name) {
 
 void forget_spare(const std::string& uuid) { remove_note(uuid, kStateOfSpare); }
 
-// What another host than the source has on its own disk may be of any age.
 void require_state(pugi::xml_node domain, const proto::DefineDomain& request,
                    const std::string& host) {
-  const bool is_source = request.saved().author() == host;
+  if (request.state() == proto::DefineDomain::UNCHECKED) return;
+  const bool ran_here_last = request.state() == proto::DefineDomain::ANY_STORAGE;
   const Path spare = note_of(domain.child_value("uuid"), kStateOfSpare);
   for (const Belonging& state : state_files_of(domain)) {
     const auto identity = storage_identity(state.path);
-    if (identity && (is_source || !is_local_storage(*identity))) continue;
-    if (is_source && state.kind == Belonging::kTpm && fs::exists(spare)) continue;
+    if (identity && (ran_here_last || !is_local_storage(*identity))) continue;
+    if (ran_here_last && state.kind == Belonging::kTpm && fs::exists(spare)) continue;
     throw Error(Error::kConflict,
-                "{0} has a TPM or firmware variables, and no move has brought their state to {1}. "
-                "Wait for the host that has it. Or, if {1} has that state or the guest can do "
-                "without, define it there from `gangway vm definition {0}`, and run `gangway vm "
-                "settle {0} --on {1}` before you start it",
-                request.definition().name(), host);
+                "{} has a TPM or firmware variables, and {} {} {} at {}{}. Settle it on the host "
+                "that ran it last, or wait for that. If the guest can do with {} state, or you "
+                "will put its own there before you start it, add --accept-state",
+                request.definition().name(), host, identity ? "has" : "lacks", name_of_state(state),
+                state.path.string(), identity ? ", which may be older than the guest's" : "",
+                identity ? "that" : "blank");
   }
 }
 

@@ -27,8 +27,8 @@ void put_back_state(pugi::xml_node domain, const char* kind);
 void keep_tpm_of_spare(const std::string& name);  // before that is ended
 void forget_spare(const std::string& uuid);       // as a move begins, since its copy is then old
 
-// For a domain that is to be defined from its saved definition, which is `domain`. Throws
-// Error::kConflict unless this host has its variables and its TPM. It changes nothing.
+// For a domain that is to be settled here. Throws Error::kConflict unless its variables and its TPM
+// are where the request's `state` demands. It changes nothing.
 void require_state(pugi::xml_node domain, const proto::DefineDomain& request,
                    const std::string& host);
 void put_back_tpm_of_spare(pugi::xml_node domain);  // comes next, at the move's source

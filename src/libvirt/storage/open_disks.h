@@ -12,11 +12,6 @@
 
 namespace gangway::libvirt {
 
-// An XPath condition on a <disk>: libvirt empties that drive at a destination that lacks its file.
-inline constexpr char kIsOptional[] =
-    "self::disk[@device='cdrom' or @device='floppy']"
-    "[source/@startupPolicy='optional' or source/@startupPolicy='requisite']";
-
 struct OpenDisk {
   proto::OpenDisk facts;
   Path path;              // on this host; empty for a volume on the network

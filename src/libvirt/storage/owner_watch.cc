@@ -38,8 +38,9 @@ OwnerWatch::OwnerWatch(const std::vector<Path>& paths) {
   const auto files = std::make_shared<std::vector<Watched>>();
   for (const Path& path : paths) {
     Watched each{path, File(::open(path.c_str(), O_PATH | O_CLOEXEC))};
-    if (::fstat(each.file.descriptor(), &each.noted) == 0 && each.noted.st_uid != 0)
-      files->push_back(std::move(each));
+    if (::fstat(each.file.descriptor(), &each.noted) != 0 || each.noted.st_uid == 0) continue;
+    noted_[path] = each.noted;
+    files->push_back(std::move(each));
   }
   if (files->empty()) return;
   run_detached([files, end = end_.get_future().share()] {

@@ -4,7 +4,10 @@
 // foresee. The guest's writes may fail in between.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <future>
+#include <map>
 #include <vector>
 
 #include "base/file.h"
@@ -17,7 +20,10 @@ class OwnerWatch {
   // more.
   explicit OwnerWatch(const std::vector<Path>& paths);
 
+  const std::map<Path, struct stat>& noted() const { return noted_; }  // those that are not root's
+
  private:
+  std::map<Path, struct stat> noted_;
   std::promise<void> end_;
 };
 

@@ -1,8 +1,6 @@
 """A source's daemon dies at a handover. The move commits, and `virsh migrate` takes the guest on to a third host.
 When the daemon returns, its `after_move` names the host that the guest has left. With `control`, the guest stays."""
 
-# Open: a late `after_move` does not know of a later `virsh migrate`.
-# Breaks: H7
 # Slow: it takes two moves and a restart
 
 import sys

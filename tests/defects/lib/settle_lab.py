@@ -30,5 +30,5 @@ def lose_source(lab, devices="", leave=lambda domain: domain.destroy()):
     return older, file
 
 
-def settle(lab, file):
-    return attempt(lab, "vm", "settle", "db", "--on", THIRD, "--disk", f"vda={file}")
+def settle(lab, file, *options):
+    return attempt(lab, "vm", "settle", "db", "--on", THIRD, "--disk", f"vda={file}", *options)

@@ -1,6 +1,6 @@
-"""A stranded domain with UEFI variables is recovered as `vm list` advises, and loses its autostart.
+"""A stranded domain with UEFI variables is recovered by hand, and loses its autostart.
 
-The advice is to define it from `vm definition`, which is only XML, and then to run `vm settle`. That
+The administrator defines it from `vm definition`, which is only XML, and then runs `vm settle`. That
 restores the saved autostart and checkpoints only if it defines the domain itself. Nothing says so.
 The control's domain has no variables, so `vm settle` defines it.
 """
@@ -30,9 +30,10 @@ def case(lab):
     wait_for(lambda: not fleet.connection(end).listAllDomains() and move_files(lab) == {SOURCE})
 
     say(advice := wait_for(lambda: last_error(lab, domain.UUIDString())))
-    if "vm definition" in advice:
+    options = ["--accept-state"] if "--accept-state" in advice else []
+    if not CONTROL:
         fleet.connection(end).defineXML(lab.gangway("vm", "definition", "web").stdout)
-    assert attempt(lab, "vm", "settle", "web", "--on", end)[0] == 0
+    assert attempt(lab, "vm", "settle", "web", "--on", end, *options)[0] == 0
     if not fleet.copy(end, "web").autostart:
         attempt(lab, "events")
         raise Bug(f"web is settled on {end} without its autostart")

@@ -24,7 +24,9 @@ def case(lab):
             raise Bug("db is settled with a blank TPM, on the word of an older definition")
         assert "has a TPM" in said, said
         older.connect().defineXML(lab.gangway("vm", "definition", "db").stdout)
-    status, said = settle(lab, file)
+        if settle(lab, file)[0] == 0:
+            raise Bug("db is settled with a blank TPM, on the word of a definition's date")
+    status, said = settle(lab, file, *([] if CONTROL else ["--accept-state"]))
     assert status == 0, said
     return "db is settled only without an old TPM"
 

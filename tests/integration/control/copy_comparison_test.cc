@@ -50,6 +50,21 @@ class CopyComparisonTest : public CoordinatorTest {
     ADD_FAILURE() << said;
   }
 
+  Task<> expect_to_await(std::string kind, std::string host) {
+    answers_[kind] = "?40";
+    co_await prepare();
+    const api::Drain started = co_await start(request("r3-h01", "r2"));
+    co_await eventually([&] {
+      const api::Drain drain = drain_api().report(started.id()).drain();
+      return absl::StrContains(
+          drain.DebugString(),
+          "base.img on " + host + " is being read, to compare it with its copy (40%)");
+    });
+    EXPECT_TRUE(control_->ledger.moves.all().empty());
+    answers_[kind] = "=12";
+    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+  }
+
   std::map<std::string, std::string> answers_;  // by the kind of need
   std::vector<std::string> more_needs_;
   bool is_comparing_ = false;
@@ -67,19 +82,22 @@ TEST_F(CopyComparisonTest, AHostThatCannotReadItsCopyIsNamed) {
 TEST_F(CopyComparisonTest, ADrainWaitsWhileAnImageOfTheNextBootIsRead) {
   test([&]() -> Task<> {
     more_needs_ = {"unopened /images/base.img"};
-    answers_["duplicate"] = "?40";
     answers_["original"] = "=12";
-    co_await prepare();
-    const api::Drain started = co_await start(request("r3-h01", "r2"));
-    co_await eventually([&] {
-      const api::Drain drain = drain_api().report(started.id()).drain();
-      return absl::StrContains(
-          drain.DebugString(),
-          "base.img on r2-h01 is being read, to compare it with its copy (40%)");
-    });
-    EXPECT_TRUE(control_->ledger.moves.all().empty());
-    answers_["duplicate"] = "=12";
-    EXPECT_TRUE((co_await finish(started)).safe_to_switch_off());
+    co_await expect_to_await("duplicate", "r2-h01");
+  });
+}
+
+TEST_F(CopyComparisonTest, ADrainWaitsWhileAnOpenImageIsRead) {
+  test([&]() -> Task<> {
+    answers_["original"] = "=12";
+    co_await expect_to_await("duplicate", "r2-h01");
+  });
+}
+
+TEST_F(CopyComparisonTest, ADrainWaitsWhileASourceReadsAnImageThatHasNoCopy) {
+  test([&]() -> Task<> {
+    more_needs_ = {"unopened /images/base.img"};
+    co_await expect_to_await("original", "r3-h01");
   });
 }
 

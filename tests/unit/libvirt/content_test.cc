@@ -1,6 +1,9 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/units.h"
@@ -23,6 +26,43 @@ TEST(PolledDigests, TellOfAFileThatCannotBeRead) {
 
 TEST(PolledDigests, TellOfAFileThatCannotBeOpened) {
   EXPECT_EQ(poll_digest("/proc/self/none"), "");
+}
+
+class KeptDigests : public testing::Test {
+ protected:
+  KeptDigests() { replace_file(image_, "first"); }
+  ~KeptDigests() override { std::filesystem::remove(image_); }
+
+  std::optional<std::string> await_digest() const { return poll_digest(image_, now() + 60s); }
+
+  // The clock of file systems is coarse.
+  void change_ctime() const {
+    const auto stamp = [&] {
+      struct stat status{};
+      ::stat(image_.c_str(), &status);
+      return std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+    };
+    for (const auto before = stamp(); stamp() == before;) ::chmod(image_.c_str(), 0600);
+  }
+
+  const Path image_ = Path(testing::TempDir()) / ("digest-" + std::to_string(::getpid()));
+};
+
+TEST_F(KeptDigests, OutlastALabelling) {
+  const auto digest = await_digest();
+  const auto labelling = expect_labelling({image_});
+  change_ctime();
+  EXPECT_EQ(poll_digest(image_), digest);
+}
+
+TEST_F(KeptDigests, DoNotOutlastAnOverwritingBeforeTheLabelling) {
+  const auto digest = await_digest();
+  const auto written = std::filesystem::last_write_time(image_);
+  std::ofstream(image_) << "other";
+  std::filesystem::last_write_time(image_, written);
+  change_ctime();
+  const auto labelling = expect_labelling({image_});
+  EXPECT_NE(await_digest(), digest);
 }
 
 }  // namespace

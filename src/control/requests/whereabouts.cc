@@ -1,0 +1,55 @@
+#include "control/requests/whereabouts.h"
+
+#include "control/reconciler.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kAnswerTimeout = 2s;
+constexpr Duration kLagOfLists = 2s;
+
+// Nothing if the host does not answer.
+Task<std::optional<bool>> runs_on(ClusterView& cluster, std::string host, std::string uuid) {
+  const std::vector needs{"active " + uuid};
+  const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kAnswerTimeout);
+  if (!unmet) co_return std::nullopt;
+  co_return unmet->front().empty();
+}
+
+Task<std::string> host_after(ClusterView& cluster, proto::Verdict last, std::string source) {
+  const std::string& uuid = last.definition().libvirt().uuid();
+  const std::string decided = last.is_shut_off() ? "" : last.keeper();
+  const std::optional<bool> runs = co_await runs_on(cluster, last.keeper(), uuid);
+  if (!runs) co_return decided;
+  if (*runs) co_return last.keeper();
+  const auto others = [&] {
+    Names hosts = cluster.inventory.hosts_with(uuid);
+    std::erase_if(hosts, [&](const auto& host) { return host == source || host == last.keeper(); });
+    return hosts;
+  };
+  if (!decided.empty()) co_await cluster.term.until([&] { return !others().empty(); }, kLagOfLists);
+  for (const std::string& host : others()) {
+    const std::optional<bool> runs_there = co_await runs_on(cluster, host, uuid);
+    if (runs_there.value_or(false)) co_return host;
+  }
+  co_return decided;
+}
+
+}  // namespace
+
+Task<proto::DomainLocation> locate_domain(Coordinator& coordinator, uint64_t move,
+                                          std::string caller) {
+  const auto reconciler = co_await coordinator.informed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const proto::MoveRecord* own = cluster.ledger.moves.find(ledger::move_name(move));
+  if (own == nullptr || !has(own->domain().unsettled(), caller))
+    throw Error(Error::kDenied, "{} has no such move to settle", caller);
+  const proto::MoveRecord* last =
+      cluster.ledger.last_move_of(own->domain().definition().libvirt().uuid());
+  const proto::Verdict verdict = (last != nullptr ? last : own)->domain();
+  proto::DomainLocation location;
+  location.set_host(co_await host_after(cluster, verdict, caller));
+  co_return location;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,35 @@
+"""A program's look-up finds nothing, so it sends `"to": [null]` or `"guests": [null]`, which the API's
+schema forbids. The parser drops the entry, and an empty list means "any". So a drain sends its guests
+wherever it likes, and a prune for one guest deletes every guest's image. Both get 200.
+Control: the missing name is an empty text."""
+
+# Open: the API drops a null from a list, so a request for one rack or guest applies to all.
+# Breaks: D4 E9 F9
+
+import time
+
+from common import lab_up
+from harness import scenario, vms
+from https import Api
+from ops import WITH_TRIGGER, judge
+
+MISSING = None if WITH_TRIGGER else ""
+
+
+def case():
+    with lab_up(scenario(vms(count=2, memory="1MiB"), hosts=(2, 2, 2))) as lab:
+        lab.drain("r01", "--to", "r02")
+        time.sleep(3)
+        accepted = []
+        for route, body in {
+            "POST /v1/images/prune": {"guests": [MISSING], "older_than_seconds": 1},
+            "POST /v1/drains": {"places": ["r02"], "to": [MISSING]},
+        }.items():
+            reply = Api(lab).send(route, body)
+            print(route, body, reply.status, reply.body[:100])
+            if reply.status == 200:
+                accepted.append(route)
+        return bool(accepted), f"a list of {MISSING!r} was accepted by {accepted}"
+
+
+judge(case)

@@ -255,9 +255,12 @@ proto::Inventory Inventory::current() const {
     const Motion motion =
         entries_.contains(uuid) ? entries_.at(uuid).listed.motion : Motion::kShutOff;
     const auto instance = guests_.domain(uuid);
-    fence.set_runs(motion == Motion::kRuns ||
-                   (motion > Motion::kRuns && instance && !instance->vmm().is_held()));
     fence.set_never_ran(never_ran_.contains(MoveId{file.move()}));
+    // An arrival is finished only after its handover. It is then the guest, even if a daemon has
+    // died before it ended its hold.
+    const bool was_handed_over = file.instance() == file.move() && !fence.never_ran();
+    fence.set_runs(motion == Motion::kRuns || (motion > Motion::kRuns && instance &&
+                                               (was_handed_over || !instance->vmm().is_held())));
     if (const auto doubt = doubts_.find(MoveId{file.move()}); doubt != doubts_.end())
       fence.set_doubt(doubt->second);
   }

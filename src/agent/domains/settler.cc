@@ -224,6 +224,10 @@ Task<> Settler::end_process() {
   } else if (facts_.is_source && facts_.verdict == Verdict::kLost) {
     co_await end_spare_copy();
   } else {
+    // Only this copy has a transient domain's current XML. A restored store may have none.
+    if (facts_.is_source && facts_.word == Word::kAwardDue && !facts_.is_defined)
+      co_await parts_.libvirt.run(
+          [&](DomainHost& host) { host.define_again(domain_, file_.saved()); });
     co_await parts_.guests.destroy(instance_);
   }
   if (facts_.process != Process::kFree) co_return;

@@ -43,6 +43,11 @@ const proto::Inventory::Fence* fence_of(const Listing& listing, const std::strin
   return found != listing.fences.end() ? &*found : nullptr;
 }
 
+Names unknown_hosts(const ClusterView& cluster) {
+  return cluster.ledger.awaits_former_hosts() ? Names{"a host that only the lost store knew"}
+                                              : Names();
+}
+
 Task<HostSurvey> survey_fleet(ClusterView& cluster) {
   return survey_hosts(cluster, fleet_of(cluster));
 }
@@ -65,7 +70,7 @@ Holders holders_of(const std::string& uuid, const HostSurvey& survey) {
 Holders LastSeen::holders_of(const std::string& uuid) {
   const Inventory& inventory = cluster_.inventory;
   if (!unheard_) {
-    unheard_.emplace();
+    unheard_.emplace().silent = unknown_hosts(cluster_);
     for (const std::string& host : fleet_of(cluster_)) {
       if (cluster_.racks.live(host) && inventory.error(host).empty()) continue;
       (cluster_.fencing.is_known_off(host) ? unheard_->off : unheard_->silent).insert(host);

@@ -23,6 +23,9 @@ struct Holders {
 const proto::Inventory::Fence* fence_of(const Listing& listing,
                                         const std::string& uuid);  // or null
 
+// After a restore, hosts may be silent that the store does not know. One name stands for them all.
+Names unknown_hosts(const ClusterView& cluster);
+
 // Asks every host that may have a domain.
 Task<HostSurvey> survey_fleet(ClusterView& cluster);
 Holders holders_of(const std::string& uuid, const HostSurvey& survey);

@@ -70,6 +70,27 @@ Task<> cancel_rolls(Coordinator& coordinator, std::string actor) {
   }
 }
 
+// An abort that the backup has was the lost store's too. It binds no host, since `gangway vm
+// settle` may have overruled it. But it shows that a source which still has its paused copy has the
+// guest.
+void drop_verdict(const ledger::Ledger& ledger, etcd::Transaction& to, proto::MoveRecord move,
+                  etcd::Revision revision) {
+  const std::string name = ledger::move_name(move.id());
+  proto::Verdict& verdict = *move.mutable_domain();
+  if (revision >= ledger.former.revision(ledger::kRestoredAt) ||
+      move.outcome() != proto::MoveRecord::ABORTED || verdict.has_award() || verdict.is_shut_off())
+    return ledger.moves.erase(to, name, revision);
+  verdict.clear_unsettled();
+  verdict.clear_source_is_fenced();
+  verdict.clear_wait();
+  ledger.moves.put(to, name, revision, move);
+  // For Nova it is no verdict either, since a later attempt may have moved the instance.
+  const std::string& uuid = verdict.definition().libvirt().uuid();
+  auto [migration, its_revision] = value_at(ledger.nova.all(), uuid);
+  migration.add_earlier_moves(move.id());
+  if (its_revision != 0) ledger.nova.put(to, uuid, its_revision, migration);
+}
+
 // Drops the record of each domain's move that is not settled at both ends, and writes no outcome.
 // The lost store may have decided it otherwise, or `gangway vm settle` may have overruled its
 // verdict. An end that still has its move file stays fenced.
@@ -98,7 +119,7 @@ Task<> drop_moves_of_domains(ClusterView& cluster, Concerns concerns, std::strin
       const auto& unsettled = move.domain().unsettled();
       if (!unsettled.empty() && (concerns(move.source()) || concerns(move.destination()) ||
                                  std::ranges::any_of(unsettled, concerns)))
-        ledger.moves.erase(transaction, name, revision);
+        drop_verdict(ledger, transaction, move, revision);
       return event_for(move.guest());
     });
   }

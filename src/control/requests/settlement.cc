@@ -47,22 +47,32 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
   return holders;
 }
 
-// Whether the keeper is a source that has paused the guest, which has not run anywhere since.
-bool Settlement::holds_only_copy() const {
+// Null unless that host has answered, and has its file of that move.
+const proto::Inventory::Fence* Settlement::file_on(const std::string& host,
+                                                   const proto::MoveRecord& move) const {
+  const std::optional<Listing>& there = survey.of(host).listing;
+  const proto::Inventory::Fence* file = there ? fence_of(*there, uuid) : nullptr;
+  return file != nullptr && file->move() == move.id() ? file : nullptr;
+}
+
+// Whether the host is a source that has paused the guest, which has not run anywhere since.
+bool Settlement::holds_only_copy(const std::string& host) const {
   const auto has_not_arrived = [&](const UnsettledMove& move) {
-    const proto::Verdict& verdict = move.record.domain();
-    // An earlier request has found that, and the keeper has yet to resume the guest.
-    if (verdict.has_award() && verdict.keeper() == keeper && !verdict.is_shut_off()) return true;
-    const std::optional<Listing>& there = survey.of(move.record.destination()).listing;
-    const auto *own = fence_of(listing, uuid), *other = there ? fence_of(*there, uuid) : nullptr;
-    return move.kind == kUnknown && move.record.source() == keeper && own != nullptr &&
-           other != nullptr && other->move() == own->move() && other->never_ran();
+    const proto::MoveRecord& record = move.record;
+    // An earlier request has found that, or an abort has outlasted `store accept`.
+    const bool may_resume = record.domain().keeper() == host && !record.domain().is_shut_off();
+    if (may_resume && record.domain().has_award()) return true;
+    const proto::Inventory::Fence* arrived = file_on(record.destination(), record);
+    return move.kind == kUnknown && record.source() == host && file_on(host, record) != nullptr &&
+           ((arrived != nullptr && arrived->never_ran()) ||
+            (may_resume && record.outcome() == proto::MoveRecord::ABORTED));
   };
-  return listing.has_process_of(uuid) && std::ranges::any_of(moves, has_not_arrived);
+  const std::optional<Listing>& there = survey.of(host).listing;
+  return there && there->has_process_of(uuid) && std::ranges::any_of(moves, has_not_arrived);
 }
 
 bool Settlement::has_latest_definition() const {
-  if (holders.running.contains(keeper) || holds_only_copy()) return true;
+  if (holders.running.contains(keeper) || holds_only_copy(keeper)) return true;
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
   const auto ran_there_last = [&](const UnsettledMove& move) {
     const proto::MoveRecord& record = move.record;
@@ -84,7 +94,14 @@ void Settlement::check_former_keepers() const {
     const Names hosts =
         kind == kUnknown ? Names{move.source(), move.destination()} : Names{move.domain().keeper()};
     for (const std::string& host : hosts) {
-      if (!survey.answers.contains(host)) continue;  // it has been forgotten
+      if (!survey.answers.contains(host)) {
+        if (kind != kUnknown || !cluster.ledger.awaits_former_hosts()) continue;  // it is forgotten
+        throw Error(
+            Error::kConflict,
+            "{} cannot be settled: {:.64} may have it, and this store does not know that host; "
+            "start its daemon, or see `gangway store accept --help`",
+            name, host);
+      }
       if (const std::string why = why_unknown(host, survey.of(host)); !why.empty())
         throw Error(Error::kConflict, "{} cannot be settled: {}", name, why);
       if (kind == kDecided && survey.of(host).listing && is_tidying_up(cluster.records, host, uuid))
@@ -98,10 +115,19 @@ void Settlement::check_former_keepers() const {
 }
 
 void Settlement::check_no_rival() const {
-  const Holders others = holders.without({keeper});
+  Holders others = holders.without({keeper});
+  others.silent.merge(unknown_hosts(cluster));
+  for (const UnsettledMove& move : moves) {
+    const std::string& source = move.record.source();
+    if (source == keeper || !holders.running.empty() || !holds_only_copy(source)) continue;
+    throw Error(Error::kConflict,
+                "{0} is paused on {1}, and has run nowhere else since; settle it on {1}, which "
+                "resumes it, or first `virsh destroy` it there",
+                name, source);
+  }
   // `virsh migrate` leaves a definition behind. That is no rival of the host that runs the domain,
   // or had it.
-  const bool stays = holders.running.contains(keeper) || holds_only_copy() ||
+  const bool stays = holders.running.contains(keeper) || holds_only_copy(keeper) ||
                      std::ranges::all_of(moves, [&](const UnsettledMove& move) {
                        return move.kind != kUnknown && move.record.domain().keeper() == keeper;
                      });
@@ -143,12 +169,8 @@ Task<> Settlement::check_storage() {
 // migrate` leaves one behind, with a TPM's state and firmware variables.
 std::string Settlement::last_host_after(const UnsettledMove& move) const {
   const proto::MoveRecord& record = move.record;
-  const auto file_on = [&](const std::string& host) {
-    const std::optional<Listing>& there = survey.of(host).listing;
-    const proto::Inventory::Fence* file = there ? fence_of(*there, uuid) : nullptr;
-    return file != nullptr && file->move() == record.id() ? file : nullptr;
-  };
-  const auto *left = file_on(record.source()), *arrived = file_on(record.destination());
+  const auto *left = file_on(record.source(), record),
+             *arrived = file_on(record.destination(), record);
   // A source whose disk was replaced or restored has made its file anew, with itself as both ends.
   if (left != nullptr && left->destination() != record.destination()) return "";
   if (left != nullptr && arrived != nullptr && arrived->never_ran()) return record.source();
@@ -164,7 +186,7 @@ proto::DefineDomain::State Settlement::state_to_require() const {
     const proto::Verdict& verdict = move.record.domain();
     return move.kind == kDecided && verdict.has_award() && verdict.keeper() == keeper;
   };
-  if (request.accept_state() || holders.running.contains(keeper) ||
+  if (request.accept_state() || holders.running.contains(keeper) || holds_only_copy(keeper) ||
       std::ranges::all_of(moves, was_awarded))
     return proto::DefineDomain::UNCHECKED;
   const auto ended_there = [&](const auto& move) { return last_host_after(move) == keeper; };
@@ -207,8 +229,9 @@ Task<> Settlement::check_keeper() {
     const proto::Verdict& verdict = move.record.domain();
     return verdict.keeper() == keeper && ledger::is_award_due(verdict) && verdict.award().defines();
   };
-  // The paused copy of a transient domain leaves no definition when it is ended.
-  const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid);
+  // An arriving copy of a transient domain leaves no definition when it is ended.
+  const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid) &&
+                            keeper != moves.back().record.source();
   // XML that was defined by hand lacks the autostart and the checkpoints. But a move that the store
   // has forgotten may have ended there long ago, and its owner may have removed them since.
   const auto may_have_ended_there = [&](const UnsettledMove& move) {
@@ -251,7 +274,7 @@ Task<> Settlement::write(std::string actor) {
     const bool runs_on =
         holders.running.contains(keeper) && keeper != move.source() &&
         (keeper == move.destination() || (there && fence_of(*there, uuid) == nullptr));
-    if (holds_only_copy() || runs_on) next.mutable_domain()->set_is_shut_off(false);
+    if (holds_only_copy(keeper) || runs_on) next.mutable_domain()->set_is_shut_off(false);
     if (kind == kUncommitted) {
       ledger.stage(verdicts, move.guest(), revision, {.remove = true, .move = next});
     } else {

@@ -23,7 +23,9 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
 
 // One domain, as one survey shows it. The keeper has answered.
 struct Settlement {
-  bool holds_only_copy() const;
+  const proto::Inventory::Fence* file_on(const std::string& host,
+                                         const proto::MoveRecord& move) const;
+  bool holds_only_copy(const std::string& host) const;
   bool has_latest_definition() const;
   std::string last_host_after(const UnsettledMove& move) const;
   proto::DefineDomain::State state_to_require() const;

@@ -120,7 +120,8 @@ void Settling::change_own(const DomainHandle& own) const {
                 guest, host, memory.string());
   }
   const pugi::xml_document xml =
-      parse_xml(xml_of(own, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
+      parse_xml(xml_of(own, VIR_DOMAIN_XML_SECURE | (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE
+                                                                     : VIR_DOMAIN_XML_MIGRATABLE)));
   name_disks(xml.first_child());
   if (!request.only_check()) define(connection, print_xml(xml.first_child()));
 }
@@ -180,7 +181,10 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
                 "libvirt on {} lists it as active, but it has no QEMU; restart that libvirtd",
                 host);
   }
-  const bool has_own = own && is_defined(own) && !is_placeholder(here.name());
+  // A source defines its paused copy of a transient domain before it ends that.
+  const bool has_own = own && !is_placeholder(here.name()) &&
+                       (is_defined(own) || (request.only_check() && !request.award().defines() &&
+                                            !is_arriving(here.name())));
   if (has_own) settling.require_own_state(own);
   if (request.award().as_it_is()) return settling.keep_as_it_is(own);
   unpack_checkpoints(request.saved());  // so that bad ones refuse the request

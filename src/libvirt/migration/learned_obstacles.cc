@@ -9,6 +9,8 @@ namespace {
 constexpr char kSavedOnce[] =
     "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if only "
     "for a moment";
+constexpr char kBlockedByQemu[] =
+    "cannot migrate domain: ";             // libvirt's words, as for a VMDK image
 constexpr Duration kRefusalStands = 1min;  // then a move may try whether a policy has been changed
 
 }  // namespace
@@ -26,9 +28,13 @@ Error LearnedObstacles::note_saved_while_suspended() {
   return {Error::kConflict, "{}", kSavedOnce};
 }
 
-void LearnedObstacles::note_if_lasting(const Error& of_stream) {
-  if (std::string_view(of_stream.what()).starts_with(kUnknownStream))
-    note(fmt::format("{}; use `virsh migrate`", of_stream.what()));
+void LearnedObstacles::note_if_lasting(const Error& error) {
+  const std::string_view text = error.what();
+  if (text.starts_with(kUnknownStream)) note(fmt::format("{}; use `virsh migrate`", text));
+  // A dump ends by itself, and may be a ResumeLatch.
+  if (const size_t at = text.find(kBlockedByQemu);
+      at != text.npos && text.find("dump-guest-memory") == text.npos)
+    note(std::string(text.substr(at)));
 }
 
 std::string LearnedObstacles::recent() {

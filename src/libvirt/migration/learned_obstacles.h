@@ -16,7 +16,7 @@ class LearnedObstacles {
   // These two return the error for the move that has found it out.
   Error note(std::string reason);
   Error note_saved_while_suspended();
-  void note_if_lasting(const Error& of_stream);
+  void note_if_lasting(const Error& error);
 
   // Each is empty if there is none. The second ends once the guest has run.
   std::string recent();

@@ -80,7 +80,13 @@ std::string Outgoing::begin() {
   if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
   if (stalls_.were_found()) stalls_.check();  // the last job may still wait for them
   auto turn = jobs_.take_turn();
-  auto job = jobs_.begin<SourceJob>();
+  std::shared_ptr<SourceJob> job;
+  try {
+    job = jobs_.begin<SourceJob>();
+  } catch (const Error& error) {
+    obstacles_.note_if_lasting(error);
+    throw;
+  }
   const std::string xml = job->xml(), cookie = job->cookie();
   jobs_.drop(std::move(job));
   turn.unlock();

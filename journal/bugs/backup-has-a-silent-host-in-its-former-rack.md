@@ -1,5 +1,5 @@
 # A backup has a silent host in its former rack, and its present rack is called safe
-Cause: safe. State: open.
+Cause: safe. State: fixed.
 
 **Found by.** An independent review of backups, restores and upgrades.
 **How it showed.** A host was put into another rack after the backup, under the same name. Its daemon was down when the store was restored and accepted. A drain of its present rack said "Safe to switch off" while that host ran a domain.

@@ -56,7 +56,9 @@ void Routes::fill(google::protobuf::Message& message, std::string_view pattern,
   if (request.target.size() > request.path().size()) {
     for (const std::string& pair : split(request.target.substr(request.path().size() + 1), '&')) {
       const size_t equals = std::min(pair.find('='), pair.size());
-      fields.emplace(pair.substr(0, equals), pair.substr(std::min(equals + 1, pair.size())));
+      const std::string name = pair.substr(0, equals);
+      if (!fields.emplace(name, pair.substr(std::min(equals + 1, pair.size()))).second)
+        throw Error(Error::kInvalid, "the URL gives `{:.100}` twice", name);
     }
   }
   const std::unique_ptr<google::protobuf::Message> from_url(message.New());

@@ -139,6 +139,12 @@ void read_text(std::string_view text, Message& message) {
   read_fields(Parsed::parse(text, keeps), message);
 }
 
+bool has_null_in_list(const Parsed& value) {
+  return value.is_structured() && std::ranges::any_of(value, [&](const Parsed& each) {
+           return (value.is_array() && each.is_null()) || has_null_in_list(each);
+         });
+}
+
 }  // namespace
 
 static Json object_of(const Message& message, bool with_lists) {
@@ -208,6 +214,9 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
   const auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
   if (!status.ok()) throw failure(status.message().ToString());
+  // Protobuf drops it, and an empty list often stands for every rack or guest.
+  if (has_null_in_list(Parsed::parse(text, nullptr, /*allow_exceptions=*/false)))
+    throw failure("a list has a null");
 }
 
 }  // namespace gangway

@@ -85,11 +85,13 @@ CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& 
 // was left out, and so for the latest drain or the default limit. An empty label removes that
 // label.
 static void refuse_empty_words(const std::vector<std::string_view>& words) {
+  const bool is_labelling = std::ranges::find(words, "label") < std::ranges::find(words, "list");
   std::string_view before = "gangway";
   for (const std::string_view word : words) {
     const bool is_joined = word.starts_with("--") && word.find('=') + 1 == word.size();
     const std::string_view option = is_joined ? word.substr(0, word.size() - 1) : before;
-    if ((word.empty() || is_joined) && option != "--group" && option != "--tenant")
+    const bool is_label = is_labelling && (option == "--group" || option == "--tenant");
+    if ((word.empty() || is_joined) && !is_label)
       throw Error(Error::kInvalid, "the argument after `{}` is empty", option);
     // Without quotes that variable leaves no word, and a file may have any name, even `--dry-run`.
     if (before == "--report" && word.starts_with("--"))

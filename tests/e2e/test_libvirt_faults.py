@@ -234,14 +234,14 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
         host, state = observer.wait_until_in_one_place(autostart=True, states=states)
         if (fault, host) == ("power-loss", struck):  # libvirt would have started it there
             host, state = observer.wait_until_in_one_place(autostart=True)
-        boots = observer.boots()
+        boots = [line["host"] for line in lab.log(GUEST) if line["event"] == "start"]
         if state == "shut off":
             start_by_hand(lab, observer, host)
         observer.wait_for_work()
 
     observer.assert_never_ran_twice()
     observer.assert_never_changed()
-    assert boots <= 1 + (may_reboot and (fault, host) == ("power-loss", struck))
+    assert boots == [SOURCE] or (may_reboot and (fault, boots) == ("power-loss", [SOURCE, struck]))
     assert status == 0 or (status == 3 and may_reboot)
     assert status != 0 or state != "running" or host != SOURCE
     if fault != "kill-qemu" or not (may_stop or end == "source"):

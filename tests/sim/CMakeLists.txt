@@ -16,7 +16,7 @@ else()
   add_test(NAME Simulator COMMAND gangway-sim --seeds 1000)
   add_test(NAME Simulator.Stalls COMMAND gangway-sim --stalls --seeds 100)
   add_test(NAME Simulator.Steering COMMAND gangway-sim --steering --seeds 200)
-  add_test(NAME Simulator.Domains COMMAND gangway-sim --domains --seeds 300)
+  add_test(NAME Simulator.Domains COMMAND gangway-sim --domains --seeds 800)
   add_test(NAME Simulator.LostHosts COMMAND gangway-sim --lost-hosts --seeds 200)
   set_tests_properties(Simulator Simulator.Stalls Simulator.Steering Simulator.Domains
     PROPERTIES LABELS long)

@@ -165,7 +165,8 @@ void add_start_options(CLI::App* command, Options& options) {
                     "Bring each rack's guests back to their hosts");
   command->add_flag("--reboots", options.reboots, "Count a host as back only once it has rebooted");
   add_value(command, "--no-reboot", "PLACE", options.no_reboot,
-            "This rack or host is not to go down, so await no reboot of it");
+            "This rack or host is not to go down, so await no reboot of it")
+      ->allow_extra_args(false);
   add_value(command, "--host-timeout", "TIME", options.host_timeout,
             "How long to wait for a rack's hosts")
       ->capture_default_str();

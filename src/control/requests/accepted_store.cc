@@ -50,7 +50,7 @@ bool has_rival(const ledger::Ledger& ledger, const proto::StoreMark& latest) {
   const proto::StoreMark reached = reached_by_two(ledger, latest);
   const auto is_rival = [&](const proto::StoreMark& mark) {
     return mark.hosts() != 0 && mark.hosts() != latest.hosts() &&
-           mark.hosts() != ledger.hosts_digest() &&
+           !ledger.has_hosts_of(mark.hosts()) &&
            !(are_comparable(mark, latest) && is_later(reached, mark));
   };
   const proto::StoreMark* awaited = ledger.former.find(kFormerStore);
@@ -151,7 +151,7 @@ std::string awaited_after_new_store(const ClusterView& cluster, const proto::Gue
 // A backup knows nothing of the hosts that were added after it, and the guest may have gone there.
 std::string awaited_of_unknown_hosts(const ClusterView& cluster, const proto::GuestRecord& guest) {
   const uint64_t later = guest.restart().from_backup().hosts();
-  if (later == 0 || later == cluster.ledger.hosts_digest()) return "";
+  if (later == 0 || cluster.ledger.has_hosts_of(later)) return "";
   return or_insist(
       "the accepted store to have the same hosts as the one that was lost; one that was added "
       "after the backup may be silent",

@@ -55,7 +55,10 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
             after ? hosts_named_by(*after) : std::vector<std::string>());
   });
   hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
-    if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
+    if ((before == nullptr) != (after == nullptr)) names_digest_ ^= hash_of(name);
+    for (const proto::HostRecord* host : {before, after}) {
+      if (host != nullptr) hosts_digest_ ^= hash_of(host->rack() + "/" + name);
+    }
     libvirt_hosts_ += int{after && after->has_libvirt()} - int{before && before->has_libvirt()};
     if (after && after->has_libvirt() && cache.revision() == 0)
       found_guests_at_ = lineage.opened_revision();
@@ -87,7 +90,7 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
 bool Ledger::awaits_former_hosts() const {
   const proto::StoreMark* lost = former.find(kFormerStore);
   return former.unreadable().contains(kFormerStore) ||
-         (lost != nullptr && lost->hosts() != hosts_digest_);
+         (lost != nullptr && !has_hosts_of(lost->hosts()));
 }
 
 int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }

@@ -75,8 +75,12 @@ class Ledger {
   // none.
   const proto::MoveRecord* last_move_of(std::string_view uuid) const;
 
-  // A number that two stores have in common only if the same hosts are registered in both.
+  // A number that two stores have in common only if both have the same hosts in the same racks.
   uint64_t hosts_digest() const { return hosts_digest_; }
+  // Whether a mark's digest is of these hosts. Up to protocol 7 it covered only their names.
+  bool has_hosts_of(uint64_t digest) const {
+    return digest == hosts_digest_ || digest == names_digest_;
+  }
   // Whether the store that this one was accepted for had other hosts, which are still awaited.
   bool awaits_former_hosts() const;
 
@@ -128,6 +132,7 @@ class Ledger {
   std::set<std::string> winding_down_;
   std::map<std::pair<std::string, std::string>, size_t> destinations_;  // moves, by gang and host
   uint64_t hosts_digest_ = 0;
+  uint64_t names_digest_ = 0;
   int libvirt_hosts_ = 0;
   Time clock_began_ = now();
 };

@@ -3,9 +3,6 @@ not set. Other empty arguments are refused, but these two options are exempt in 
 sake of `vm label`. `vm list` drops the empty filter, and lists all groups' and tenants' guests with
 status 0. Control: the filters have a name that no guest has."""
 
-# Open: `vm list` with an empty `--group` or `--tenant` lists the guests of every group and tenant.
-# Breaks: F2 F9
-
 from fleet_lab import WITH_TRIGGER, judge, site
 
 

@@ -3,9 +3,6 @@ schema forbids. The parser drops the entry, and an empty list means "any". So a 
 wherever it likes, and a prune for one guest deletes every guest's image. Both get 200.
 Control: the missing name is an empty text."""
 
-# Open: the API drops a null from a list, so a request for one rack or guest applies to all.
-# Breaks: D4 E9 F9
-
 import time
 
 from common import lab_up

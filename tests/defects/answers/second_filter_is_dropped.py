@@ -2,9 +2,6 @@
 libraries send a list. `Routes::fill()` keeps the first value and drops the other. The reply is 200 with
 no guest, although r01 has one. `gangway vm list` refuses a second `--on`. Control: r01 comes first."""
 
-# Open: the API drops all values but the first of a parameter that is given twice.
-# Breaks: F2 F9
-
 from common import lab_up
 from harness import scenario, vms
 from https import Api

@@ -4,9 +4,6 @@ it is taken for the end of the file, so the daemon loads that without a warning,
 administrator stays admitted. So it is with a list that was pasted with an indent, or appended in UTF-16.
 Control: the second list is in PEM."""
 
-# Open: a list of revocations that follows another, and is not plain PEM, is skipped in silence.
-# Breaks: I5
-
 import subprocess
 
 from loopback_site import call, run

@@ -3,9 +3,6 @@ does. The parser gives `--no-reboot` every name but the last. So only r03 is mai
 ends as done, with status 0. Only `--to` is guarded against this, and the coordinator accepts places
 after `--no-reboot` that are not in the roll. Control: the racks come first."""
 
-# Open: `--no-reboot` takes a roll's racks for its own, and the roll succeeds without them.
-# Breaks: F9
-
 from common import attempt, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge

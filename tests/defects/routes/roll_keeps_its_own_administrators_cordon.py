@@ -4,9 +4,6 @@ cordoned for that same administrator, so r02's guest has no place, and the roll 
 cordoned. The changelog has a step only for those who use different certificates.
 Control: the script leaves the first drain to the roll."""
 
-# Open: a roll after one's own drain no longer uncordons that rack, and the changelog gives no step.
-# Breaks: F9
-
 import re
 
 from common import TREE, ask, attempt, lab_up

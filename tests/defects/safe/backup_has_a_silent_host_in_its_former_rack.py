@@ -5,8 +5,6 @@ of the names of the lost store's hosts, but not of their racks. So there is no `
 drain does not ask that host. With `control`, the backup is taken after the change of rack.
 """
 
-# Open: Ledger::hosts_digest() leaves out the racks.
-# Breaks: E1 G2
 # Slow: it takes about a minute.
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run

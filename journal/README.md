@@ -119,6 +119,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [stalled-storage](stalled-storage.md) | No stop while a disk's storage has stalled |
 | [owners-in-prepare](owners-in-prepare.md) | Guarding the disks while a destination sets owners |
 | [libvirts-own-faults](libvirts-own-faults.md) | Five faults that `virsh migrate` has too |
+| [settled-state.md](settled-state.md) | Whose TPM and variables a settled domain gets |
 | [parked-autostart.md](parked-autostart.md) | Autostart in a move |
 | [device-state.md](device-state.md) | Device states that are large or unusual |
 | [harmless-xml.md](harmless-xml.md) | XML that passes by default |

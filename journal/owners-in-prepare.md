@@ -12,4 +12,4 @@ On NFS [the guest at the source then loses them](bugs/failed-prepare-gives-the-g
 | Give the disks back | For the rest: a garbled or full store of attributes, a quota, or a file that goes in the last moment |
 
 **What it costs.** A thread looks at the owners every millisecond during Prepare. A destination without a console's socket gets no such domain; its libvirt refused that anyway.
-**What is left.** After a cause that is not foretold, the disks are root's for a moment. They stay so if the destination's daemon dies in that same Prepare.
+**What is left.** After a cause that is not foretold, the disks are root's for a moment. If the destination's daemon has died, that lasts until [the hook](bugs/failed-prepare-without-a-daemon-takes-the-disk.md) runs.

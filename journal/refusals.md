@@ -23,7 +23,6 @@ These are not foretold. `tests/defects/answers/dry_run_misses_a_hooks_veto.py` s
 - **What only a started QEMU shows,** such as a device model that the destination's QEMU lacks. To start that QEMU would open the domain's disks and take its memory there, which a dry run must not. `gangway doctor --trial` tries a plain domain.
   Such a domain was tried for two minutes, with a pause each time if loading failed. Now the destination remembers its QEMU's words for a minute, refuses at once, and gives them as its answer to the need `welcome`. The source does the same for a stream of an unknown kind. Counting equal reasons at the coordinator would have told the dry run nothing.
   A QEMU that cannot load closes its stream as one that can. So only its log shows the refusal, and from QEMU 9.1 on, Finish.
-- **A copy that is a block device,** with other content. The move compares it.
 - **What passes by itself:** a pending `virsh reboot`, or a backup that has the domain's job. The drain waits for those.
 - A neighbour that writes a file which the domain only reads, if such needs take over 2 KiB in a record that is large already. Those about [the files that it writes](bugs/dry-run-misses-a-disk-among-many.md) always fit. So does `content`, which takes the place of `copy`.
   The record is bounded because every host is sent its needs. The move compares those files all the same.

@@ -21,7 +21,7 @@ aborted, with the disk's name. With three ways of stalling a disk (`tests/e2e/te
 Its code for block migration drains all disks as it cleans up, also when that was not used. So after a failed check the move is aborted at once, and libvirt's job is ended only when the disks answer.
 
 **What is left.** Any other abort before the pause [checks first too](bugs/abort-freezes-a-guest-with-stalled-storage.md). Storage can still stall between the check and the stop, which for the pause is as long as QEMU needs to catch up. A queue in which some requests hang while others
-complete passes the check, and so does a file system that reads but cannot write. `virsh migrate` has no check at all. The tests use NBD and FUSE, and not Ceph itself.
+complete passes the check. Files are [flushed too](bugs/pause-begins-on-storage-that-cannot-flush.md). `virsh migrate` has no check at all. The tests use NBD and FUSE, and not Ceph itself.
 
 ## A destination that cannot reach the storage
 

@@ -7,8 +7,6 @@ for one that has been forgotten, even while `status` says `OTHER HOSTS`. It advi
 the guest runs twice. With `control`, the backup has that host.
 """
 
-# Open: Settlement asks only the hosts that the store knows, whatever awaits_former_hosts() says.
-# Breaks: A5 K1
 # Slow: it takes about a minute.
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, await_marks_of, run, start_probed

@@ -7,8 +7,6 @@ destination's move file, which is gone. So the source ends the only copy of a gu
 With `control`, the store is not restored, and the source resumes the guest by itself.
 """
 
-# Open: `store accept` drops an abort, although the source's paused QEMU shows that it still stands.
-# Breaks: B4 C2
 # Slow: it takes about a minute.
 
 import signal

@@ -6,8 +6,6 @@ the backup's saved definition for this move's. The source ends the paused copy, 
 current XML, and defines the domain without its disk. With `control`, the backup is from the pause.
 """
 
-# Open: check_keeper() does not ask which move has saved the definition.
-# Breaks: B4 K1
 # Slow: it takes about 40 s.
 
 import json

@@ -6,8 +6,6 @@ suspends it. Gangway then takes the real guest for a copy that the move has paus
 With `control`, the daemon restarts a moment later, once that note is gone.
 """
 
-# Open: a hold that outlasts the resume makes a suspended guest count as a spare copy.
-# Breaks: B4 H2
 # Slow: it takes about 40 s.
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, run, start_probed, within

@@ -6,8 +6,6 @@ the paused guest, and the domain is shut off. The destination has reported `neve
 could refuse, as it does for a guest that runs. With `control`, the source is named, as docs/store.md says.
 """
 
-# Open: check_no_rival() does not count a paused source that has the only copy.
-# Breaks: B4
 # Slow: it takes about 30 s.
 
 from restore_lab import Bug, CONTROLS, IS_CONTROL, Site, run, start_probed, within

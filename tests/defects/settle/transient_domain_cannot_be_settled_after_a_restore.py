@@ -6,8 +6,6 @@ but answers "no longer has its definition; run `gangway vm settle db --on r01-h0
 With `control`, the backup is from the pause, and the source gets the saved definition.
 """
 
-# Open: only the store's copy of a transient domain's definition can settle it.
-# Breaks: K3
 # Slow: it takes about 30 s.
 
 import json

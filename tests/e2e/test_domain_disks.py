@@ -125,12 +125,15 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
 def test_what_only_the_open_files_show_aborts_the_move(lab):
     fleet = fleet_with_local_images(lab)
     for host in fleet.uris:
-        base_image(local(lab, host) / "base.img", "May" if host == SOURCE else "June")
+        base_image(local(lab, host) / "base.img", "May")
         image(local(lab, host) / "late.img", host)
         image(lab.layout.guests / host / "data.raw", host)
         (local(lab, host) / "data").symlink_to(lab.layout.guests / SOURCE)
     gate = f"cd {lab.folder}; touch at-gate-$GANGWAY_GUEST; until [ -e open ]; do sleep 0.05; done"
-    hook = ["sh", "-c", f'[ "$GANGWAY_GUEST" = other-base ] || {{ {gate}; }}']
+    # The drain has found the copies true by then.
+    june = base_image(lab.folder / "june.img", "June")
+    spoil = "; ".join(f"cp {june} {local(lab, h)}/base.img" for h in fleet.uris if h != SOURCE)
+    hook = ["sh", "-c", f'if [ "$GANGWAY_GUEST" = other-base ]; then {spoil}; else {gate}; fi']
     fleet.configure([SOURCE], "hooks", before_move=hook, timeout="45s")
     disks = {
         "other-base": qcow2(lab, "other-base", "-b", f"{IMAGES}/base.img", "-F", "raw"),

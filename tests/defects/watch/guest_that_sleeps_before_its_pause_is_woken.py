@@ -1,0 +1,33 @@
+"""A guest goes to sleep (S3) just before the pause of its move. It is awake after the drain, although nobody
+has asked for that.
+"""
+
+# Open: QEMU 7.2 wakes a guest to save it.
+# Breaks: H2
+# Slow: up to five drains, each of which races for the moment
+
+from rounds_lab import drain_and_act_just_before_the_pause
+
+from harness import wait_for
+from last_rounds import SLEEP, Guest
+from small import end_of, patient, run
+from virt import move_files
+
+TRIES = 5
+
+
+def case(lab, fleet):
+    patient(lab, fleet)
+    for name in (f"web-{number}" for number in range(TRIES)):
+        guest = Guest(fleet, name, SLEEP, "<pm><suspend-to-mem enabled='yes'/></pm>")
+        end_of(lab, drain_and_act_just_before_the_pause(lab, fleet, name, guest.obey))
+        wait_for(lambda: not move_files(lab) and len(fleet.copies(name)) == 1)
+        ((host, copy),) = fleet.copies(name).items()
+        assert (lab.layout.guests / f"{name}.img").read_bytes()[512:514] == b"\0\0"
+        if copy.state == "running":
+            return True, f"{name} had gone to sleep, and runs on {host}: {guest.aborts()}"
+        fleet.domain(host, name).destroy()
+    raise AssertionError(f"each of {TRIES} drains has missed the moment, or the defect is gone")
+
+
+run(case, hosts=(1, 1))

@@ -26,6 +26,8 @@ Task<std::optional<proto::GuestRecord>> carry_out_award(DomainParts& parts, prot
   proto::DefineDomain request;
   *request.mutable_definition() = file.guest();
   *request.mutable_award() = award;
+  // Its arrival here has already set aside what other domains had left.
+  if (file.instance() == file.move()) request.set_state(proto::DefineDomain::ANY_STORAGE);
   if (award.defines())
     *request.mutable_saved() = co_await parts.ledger.unfenced().saved_domain(name);
   const auto define = [&](DomainHost& host) { host.define(request); };

@@ -5,6 +5,7 @@ namespace {
 
 // The words of the needs and their answers are those of libvirt/checks/foresight.h.
 constexpr std::string_view kContent = "content ";
+constexpr std::string_view kOptional = "optional ";
 constexpr Duration kAnswerTimeout = 30s;
 constexpr Duration kReadingTimeout = 5s;
 
@@ -79,7 +80,8 @@ Task<> check_keepers_files(ClusterView& cluster, proto::GuestDefinition domain, 
     throw comparison.refusal(keeper, unmet[i]);
   }
   for (const std::string& need : needs) {
-    if (need.starts_with(kContent)) co_await comparison.compare_whole(need.substr(kContent.size()));
+    if (need.starts_with(kContent) || need.starts_with(kOptional))
+      co_await comparison.compare_whole(need.substr(need.find(' ') + 1));
   }
 }
 

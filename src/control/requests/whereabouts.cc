@@ -32,7 +32,7 @@ Task<std::string> host_after(ClusterView& cluster, proto::Verdict last, std::str
     const std::optional<bool> runs_there = co_await runs_on(cluster, host, uuid);
     if (runs_there.value_or(false)) co_return host;
   }
-  co_return decided;
+  co_return "";
 }
 
 }  // namespace

@@ -136,12 +136,16 @@ DomainAnswer open(const GuestRecord* guest, ChangeGuest change, const RequestCon
 bool is_about_files(const std::string& need, const proto::LibvirtDomain& domain) {
   if (need.starts_with("storage ") || need.starts_with("volume ")) return true;
   if (!domain.manager().empty()) return false;  // which fetches a base image at each start
-  if (need.starts_with("content ") || need.starts_with("copy ")) return true;
+  const auto is_content = [](const std::string& each) {
+    return each.starts_with("content ") || each.starts_with("optional ");
+  };
+  if (is_content(need) || need.starts_with("copy ")) return true;
   // A host says nothing of the content of a file that it lets no domain read.
   const auto is_its_content = [&](const std::string& other) {
-    return other.starts_with("content ") && other.ends_with(need.substr(need.find(' ')));
+    return is_content(other) && other.ends_with(need.substr(need.find(' ')));
   };
-  return need.starts_with("read ") && std::ranges::any_of(domain.needs(), is_its_content);
+  return (need.starts_with("read ") || need.starts_with("file ")) &&
+         std::ranges::any_of(domain.needs(), is_its_content);
 }
 
 }  // namespace

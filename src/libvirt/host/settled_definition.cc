@@ -123,7 +123,9 @@ void Settling::change_own(const DomainHandle& own) const {
       parse_xml(xml_of(own, VIR_DOMAIN_XML_SECURE | (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE
                                                                      : VIR_DOMAIN_XML_MIGRATABLE)));
   name_disks(xml.first_child());
-  if (!request.only_check()) define(connection, print_xml(xml.first_child()));
+  if (request.only_check()) return;
+  if (request.saved().author() == host) put_back_tpm_of_spare(xml.first_child());
+  define(connection, print_xml(xml.first_child()));
 }
 
 // A move compares more, but these needs the XML alone can tell.
@@ -145,7 +147,7 @@ void Settling::define_saved() const {
   const pugi::xml_document xml = parse_foreign_xml(unpack_xml(request.saved()));
   const proto::LibvirtDomain domain = read_definition(xml.child("domain")).libvirt();
   const ArrivalClaim claim(unpack_xml(request.saved()));
-  require_state(xml.child("domain"), request, host);
+  require_state(xml.child("domain"), request, host, is_foreign);
   const std::set<std::string> saved = accesses_of(connection, xml.child("domain"));
   name_disks(xml.child("domain"));
   Allowed vouched = allowed;  // its author has shown nothing about the files that were named
@@ -163,7 +165,8 @@ void Settling::define_saved() const {
     require_named_parts(xml.child("domain"));
   if (request.only_check()) return;
   remove_placeholder(connection, uuid);
-  if (is_foreign) set_left_state_aside(connection, xml.child("domain"), allowed);
+  if (is_foreign && request.state() != proto::DefineDomain::ANY_STORAGE)
+    set_left_state_aside(connection, xml.child("domain"), allowed);
   if (!is_foreign) put_back_tpm_of_spare(xml.child("domain"));
   define(connection, print_xml(xml.child("domain")));
 }

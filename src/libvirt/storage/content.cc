@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -19,13 +21,29 @@ namespace {
 constexpr size_t kMaxKept = 4096;
 constexpr size_t kMaxReadings = 8;  // at once; storage that hangs keeps their threads
 constexpr Duration kRetryDelay = 30s;
-constexpr Duration kLifeOfDevicesDigest = 10min;
+// A device can be written past this kernel, so its digest lasts only a few times its reading.
+constexpr int kLifeInReadings = 10;
+constexpr Duration kLongestLife = 10min;
+
+// Which disk has that number now, and how many of its sectors have been written and discarded.
+std::array<int64_t, 3> writes_to(dev_t device) {
+  const Path sysfs = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  std::array<int64_t, 14> counts{};
+  std::ifstream statistics(sysfs / "stat");
+  for (int64_t& count : counts) statistics >> count;
+  int64_t disk = 0;
+  std::ifstream(sysfs / "diskseq") >> disk;
+  return {disk, counts[6], counts[13]};
+}
 
 struct Version {
   explicit Version(const struct stat& status) : is_device(S_ISBLK(status.st_mode)) {
     // QEMU has its own nodes for devices.
     file = is_device ? FileId(status.st_rdev, 0) : FileId(status.st_dev, status.st_ino);
-    if (is_device) return;
+    if (is_device) {
+      written = writes_to(status.st_rdev);
+      return;
+    }
     written = {status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
     ctime = {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
   }
@@ -44,12 +62,16 @@ struct Reading {
   }
   bool has_expired() const {
     if (digest->empty()) return now() >= *ended + kRetryDelay;
-    return version.is_device && now() >= *ended + kLifeOfDevicesDigest;
+    const Duration life =
+        std::clamp<Duration>((*ended - began) * kLifeInReadings, 1s, kLongestLife);
+    return version.is_device && now() >= *ended + (was_told ? life : kLongestLife);
   }
 
   Version version;
   std::optional<std::string> digest{};  // it stays empty while a failed reading is repeated
+  Time began = now();
   std::optional<Time> ended{};
+  bool was_told = false;
   int percent = 0;
   std::weak_ptr<void> labelling{};
 };
@@ -114,7 +136,10 @@ std::optional<std::string> look_up_or_begin(const Path& path) {
   std::optional<std::string> meanwhile;
   if (Reading* last = digests.find(version)) {
     const bool is_current = last->is_of(version);
-    if (is_current && !(last->ended && last->has_expired())) return last->digest;
+    if (is_current && !(last->ended && last->has_expired())) {
+      last->was_told = last->ended.has_value();
+      return last->digest;
+    }
     if (!last->ended) return std::nullopt;
     if (is_current && last->digest->empty()) meanwhile = "";
   }

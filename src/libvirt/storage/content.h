@@ -14,8 +14,8 @@ namespace gangway::libvirt {
 
 // The digest of the file as it is now, if that is known by the deadline. Otherwise the reading goes
 // on in the background, and the caller should ask again. Empty if the last reading has failed;
-// another is begun only after a while. A block device shows no change, so its digest is kept for
-// only a few minutes.
+// another is begun only after a while. A block device may show no change, so its digest is kept for
+// a few minutes at most.
 std::optional<std::string> poll_digest(const Path& path, Time deadline = {});
 int percent_read(const Path& path);  // by that reading; 0 if none is under way
 

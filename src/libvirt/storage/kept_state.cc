@@ -83,8 +83,8 @@ void keep_tpm_of_spare(const std::string& name) {
 void forget_spare(const std::string& uuid) { remove_note(uuid, kStateOfSpare); }
 
 void require_state(pugi::xml_node domain, const proto::DefineDomain& request,
-                   const std::string& host) {
-  if (request.state() == proto::DefineDomain::UNCHECKED) return;
+                   const std::string& host, bool is_set_aside) {
+  if (!request.only_check() || request.state() == proto::DefineDomain::UNCHECKED) return;
   const bool ran_here_last = request.state() == proto::DefineDomain::ANY_STORAGE;
   const Path spare = note_of(domain.child_value("uuid"), kStateOfSpare);
   for (const Belonging& state : state_files_of(domain)) {
@@ -97,7 +97,7 @@ void require_state(pugi::xml_node domain, const proto::DefineDomain& request,
                 "will put its own there before you start it, add --accept-state",
                 request.definition().name(), host, identity ? "has" : "lacks", name_of_state(state),
                 state.path.string(), identity ? ", which may be older than the guest's" : "",
-                identity ? "that" : "blank");
+                identity && !is_set_aside ? "that" : "blank");
   }
 }
 

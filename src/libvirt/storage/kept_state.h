@@ -28,9 +28,10 @@ void keep_tpm_of_spare(const std::string& name);  // before that is ended
 void forget_spare(const std::string& uuid);       // as a move begins, since its copy is then old
 
 // For a domain that is to be settled here. Throws Error::kConflict unless its variables and its TPM
-// are where the request's `state` demands. It changes nothing.
+// are where the request's `state` demands. It changes nothing. `is_set_aside`: what is here may
+// be another domain's, so the guest would not get it even with --accept-state.
 void require_state(pugi::xml_node domain, const proto::DefineDomain& request,
-                   const std::string& host);
+                   const std::string& host, bool is_set_aside = false);
 void put_back_tpm_of_spare(pugi::xml_node domain);  // comes next, at the move's source
 
 }  // namespace gangway::libvirt

@@ -52,6 +52,13 @@ class ClusterView {
   mutable Time next_plan{};    // of any drain or dry run
   double cost_of_domains = 1;  // as in HostLoad::Move, by the drains of this term
 
+  // Where the drains are sending shut-off domains, by UUID. Those hosts may not have them yet.
+  struct Placed {
+    std::string host, group;
+    uint64_t memory_bytes = 0;
+  };
+  std::map<std::string, Placed> given_definitions;
+
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.

@@ -221,6 +221,7 @@ bool Definitions::step() {
 Task<> Definitions::move_all(std::vector<Domain> domains) {
   state_.awaited_on_hosts = "the definitions of its shut-off domains to move";
   co_await for_each_index(domains.size(), kAtOnce, [&](size_t i) { return move(domains[i]); });
+  for (const Domain& domain : domains) given_.erase(domain.uuid);
   state_.awaited_on_hosts.clear();
 }
 

@@ -28,12 +28,7 @@ class Definitions {
     std::string host, uuid, name;
     auto operator<=>(const Domain&) const = default;
   };
-  // Where this drain sends a domain. Its destination may not have it yet.
-  struct Placed {
-    std::string host, group;
-    uint64_t memory_bytes = 0;
-  };
-  using Given = std::map<std::string, Placed>;  // by UUID
+  using Given = decltype(ClusterView::given_definitions);
 
  private:
   Task<> move_all(std::vector<Domain> domains);
@@ -44,7 +39,7 @@ class Definitions {
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
   SoleTask moving_;
-  Given given_;
+  Given& given_ = cluster_.given_definitions;
   std::map<Domain, std::string> ended_;  // why each stays; empty if it has moved
 };
 

@@ -8,8 +8,6 @@ same goes for `--separate-racks`.
 control: one drain empties both hosts.
 """
 
-# Open: a drain does not know where another is sending a group's definitions.
-# Breaks: E12
 # Slow: its set-up is a race between the two drains.
 
 from recorded_case import IS_CONTROL, main, need

@@ -293,14 +293,16 @@ class Host final : public guest::DomainHost {
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
     with_domain("labelling a domain", uuid, [=](const DomainHandle& domain) {
       // The definition may have other labels than the running domain, and keeps those.
-      const auto relabel = [&](unsigned xml_flags, unsigned affects) {
-        const pugi::xml_document xml = parse_xml(xml_of(domain, xml_flags));
-        check(virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT,
-                                   relabelled(xml.first_child(), labels).c_str(), "gangway",
-                                   kMetadataUri, affects));
+      const auto element = [&](unsigned xml_flags) {
+        return relabelled(parse_xml(xml_of(domain, xml_flags)).first_child(), labels);
       };
-      if (is_defined(domain)) relabel(VIR_DOMAIN_XML_INACTIVE, VIR_DOMAIN_AFFECT_CONFIG);
-      relabel(0, VIR_DOMAIN_AFFECT_LIVE);
+      const auto write = [&](const std::string& xml, unsigned affects) {
+        check(virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, xml.c_str(),
+                                   "gangway", kMetadataUri, affects));
+      };
+      const std::string live = element(0);  // a refusal must change nothing
+      if (is_defined(domain)) write(element(VIR_DOMAIN_XML_INACTIVE), VIR_DOMAIN_AFFECT_CONFIG);
+      write(live, VIR_DOMAIN_AFFECT_LIVE);
     });
   }
 

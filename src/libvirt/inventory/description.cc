@@ -69,20 +69,40 @@ std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
   return "";
 }
 
-// A domain whose labels make no sense shares pages with nobody, and is not moved.
-void read_labels(pugi::xml_node labels, const std::string& project,
-                 proto::GuestDefinition& definition) {
-  const std::string tenant = project.empty() ? labels.attribute("tenant").value() : project;
+std::string tenant_of(pugi::xml_node domain, pugi::xml_node labels) {
+  const std::string project = domain.select_node(kNovaProject).attribute().value();
+  return project.empty() ? labels.attribute("tenant").value() : project;
+}
+
+// It may be a mistyped `isolated` or `manager`.
+std::string why_unknown(pugi::xml_node labels) {
+  const pugi::xpath_node found = labels.select_node(
+      "*|@*[not(name()='tenant' or name()='isolated' or name()='group' or name()='manager')]");
+  if (!found) return "";
+  return fmt::format("its labels have the unknown {} `{:.60}`; correct them with `virsh metadata`",
+                     found.node() ? "element" : "attribute",
+                     found.node() ? found.node().name() : found.attribute().name());
+}
+
+bool are_valid(pugi::xml_node domain, pugi::xml_node labels) {
+  const std::string tenant = tenant_of(domain, labels);
   const std::string group = labels.attribute("group").value();
   const std::string isolated = labels.attribute("isolated").as_string("false");
-  const bool valid = (tenant.empty() || is_name(tenant)) && (group.empty() || is_name(group)) &&
-                     (isolated == "false" || (isolated == "true" && !tenant.empty()));
-  definition.set_tenant(valid ? tenant : definition.libvirt().uuid());
-  definition.set_isolated(!valid || isolated == "true");
-  definition.set_group(valid ? group : "");
-  if (valid) return;
-  definition.mutable_libvirt()->set_obstacle(
-      "its metadata has no valid tenant, isolation or group; `gangway vm label` sets them");
+  return (tenant.empty() || is_name(tenant)) && (group.empty() || is_name(group)) &&
+         (isolated == "false" || (isolated == "true" && !tenant.empty()));
+}
+
+// A domain whose labels make no sense shares pages with nobody, and is not moved.
+void read_labels(pugi::xml_node domain, proto::GuestDefinition& definition) {
+  const pugi::xml_node labels = own_metadata(domain);
+  std::string flaw = why_unknown(labels);
+  if (flaw.empty() && !are_valid(domain, labels))
+    flaw = "its metadata has no valid tenant, isolation or group; `gangway vm label` sets them";
+  const bool valid = flaw.empty();
+  definition.set_tenant(valid ? tenant_of(domain, labels) : definition.libvirt().uuid());
+  definition.set_isolated(!valid || labels.attribute("isolated").as_bool());
+  definition.set_group(valid ? labels.attribute("group").value() : "");
+  if (!valid) definition.mutable_libvirt()->set_obstacle(flaw);
 }
 
 }  // namespace
@@ -107,12 +127,14 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   const pugi::xml_node labels = own_metadata(domain);
   libvirt.set_manager(fmt::format("{:.60}", labels.attribute("manager").value()));
   if (libvirt.manager().empty()) libvirt.set_manager(first_sign(domain, kManagers));
-  read_labels(labels, domain.select_node(kNovaProject).attribute().value(), definition);
+  read_labels(domain, definition);
   return definition;
 }
 
 std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) {
   const pugi::xml_node old = own_metadata(domain);
+  if (const std::string why = why_unknown(old); !why.empty())
+    throw Error(Error::kInvalid, "{}: {}", domain.child_value("name"), why);
   pugi::xml_document document;
   pugi::xml_node element = document.append_child("guest");
   const auto set = [&](const char* name, bool changed, const std::string& given) {
@@ -123,6 +145,11 @@ std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) 
   set("isolated", labels.has_isolated(), labels.isolated() ? "true" : "");
   set("group", labels.has_group(), labels.group());
   set("manager", false, "");
+  if (!are_valid(domain, element)) {
+    throw Error(Error::kInvalid,
+                "the labels of {} would still be invalid; give its tenant, isolation and group",
+                domain.child_value("name"));
+  }
   return print_xml(element);
 }
 

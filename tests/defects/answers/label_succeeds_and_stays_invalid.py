@@ -3,9 +3,6 @@
 invalid one as the tenant, so the command succeeds, and the labels stay invalid.
 Control: the domain has no labels yet."""
 
-# Open: `vm label --isolated` succeeds for a domain without a tenant, which still cannot move.
-# Breaks: H8
-
 from fleet_lab import WITH_TRIGGER, judge, libvirt, site, wait_for, within
 
 

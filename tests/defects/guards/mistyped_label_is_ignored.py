@@ -3,9 +3,6 @@ not moved. But `read_labels()` checks only the values of the attributes that it 
 `isolate=`, an element for the attribute, or `Manager=`, the label is dropped in silence. The tenant's
 pages are shared, and Pacemaker's domain is moved. Control: all is written as in the manual."""
 
-# Open: a label whose name is mistyped is ignored, so its domain is shared or moved without a word.
-# Breaks: E16 H5
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, libvirt, site, wait_for
 
 ISOLATED, MANAGED = (

@@ -137,17 +137,19 @@ class Client:
             n = (n + 1) % 3
             time.sleep(0.05)
 
-    def cli(self, op, *words, patience=300, read=None, **args):
+    def cli(self, op, *words, patience=300, read=None, started=lambda client: None, **args):
         line = [*random.choice(self.commands), "--timeout", "200s", *map(str, words), "--json"]
         begin = now()
+        pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        with subprocess.Popen(line, text=True, **pipes) as done:
+            started(done)
+            try:
+                printed, said = done.communicate(timeout=patience)
+            except subprocess.TimeoutExpired:
+                done.kill()
+                return self.note(op, args, "cli", begin, None, None, words=list(map(str, words)))
         try:
-            done = subprocess.run(
-                line, capture_output=True, text=True, timeout=patience, stdin=subprocess.DEVNULL
-            )
-        except subprocess.TimeoutExpired:
-            return self.note(op, args, "cli", begin, None, None, words=list(map(str, words)))
-        try:
-            reply = read() if read and done.returncode == 0 else json.loads(done.stdout)
+            reply = read() if read and done.returncode == 0 else json.loads(printed)
         except ValueError:
             reply = None
         return self.note(
@@ -158,7 +160,7 @@ class Client:
             done.returncode,
             reply,
             words=list(map(str, words)),
-            said=done.stderr[-400:],
+            said=said[-400:],
         )
 
     def either(self, op, words, route, body=None, **args):

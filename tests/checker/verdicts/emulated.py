@@ -4,7 +4,9 @@ import collections
 import hashlib
 import itertools
 import json
+import math
 import random
+import re
 import subprocess
 import time
 import tomllib
@@ -15,10 +17,6 @@ from independent import similar
 
 from .client import CAP, CONTROL, RACKS
 from .recorder import Recorder
-
-# A rack with a control host refuses a cap as low as CAP (docs/cap.md). So a drain of such a rack has
-# this cap, in Mbps, and any other drain leaves those racks out. No guest would fit there.
-CONTROL_CAP = 10_000
 
 
 def other_racks(*places: str) -> list[str]:
@@ -89,9 +87,18 @@ class Emulated(Recorder):
             "delete", ["vm", "delete", name], "POST /v1/vms/delete", {"names": [name]}, name=name
         )
 
+    def lowest_cap(self, places):
+        """In Mbps, with a tenth more for the store's growth until the drain is asked for."""
+        body = {"places": places, "cap_bits_per_second": 2 * 10**6}
+        error = self.insist("too-low", "POST /v1/drains", body)["reply"]["error"]
+        least, unit = re.search(r"the least is ([\d.]+) ([MG])bps", error).groups()
+        return math.ceil(1.1 * float(least) * (1000 if unit == "G" else 1))
+
     def begin_drain(self, places, mbps=CAP, to=(), **more):
+        """A rack with a control host refuses a cap as low as CAP (docs/cap.md). So its drain has
+        the lowest that it accepts, and any other leaves it out. No guest would fit there."""
         if self.r["members"].keys() & places:
-            return super().begin_drain(places, CONTROL_CAP, to, **more)
+            return super().begin_drain(places, self.lowest_cap(places), to, **more)
         return super().begin_drain(places, mbps, to or other_racks(*places), **more)
 
     def prepare(self):

@@ -4,7 +4,7 @@ from collections import Counter
 
 from independent.rules.story import Story as CampaignStory
 
-from .story import POWER
+from .story import ERASED, POWER
 
 # The promise, and the occasions that it needs. After a semicolon, what the rules leave out.
 # A promise that is not here has no rule in either checker.
@@ -108,6 +108,29 @@ NEEDS = {
     "K3": "lose_the_winner",
     "K4": "definition; only the store's copy",
     "K5": "virsh-destroy virsh-migrate; not the naming of silent hosts",
+    "L1": "move",
+    "L2": "return",
+    "L3": "saw-command",
+    "L4": "roll_that_stops roll_in_a_storm",
+    "L5": "roll_that_stops; not the store's majority",
+    "L6": "roll_with_reboots",
+    "L7": "saw-separate-racks; not the doctor",
+    "L8": "missed-deadlines",
+    "L10": "roll_with_reboots",
+    "L12": "cancel-roll; not two rolls together",
+    "M1": "stage staged_beside_owners",
+    "M2": "staged_and_damaged; not a full disk",
+    "M3": "staged_calmly",
+    "M4": "stage; not that it waits for a drain",
+    "M5": "staged_with_restarts",
+    "M6": "erasures staged_in_vain; only the erasure",
+    "M7": "stage; not with too little disk",
+    "M8": "staged-plan staged_calmly; only the rack",
+    "M9": "roll_with_reboots roll_that_stops",
+    "M10": "staged_calmly; not with two stagings",
+    "N1": "moved-definitions definitions_beside_owners definitions_in_a_storm",
+    "N2": "saw-definitions",
+    "N4": "moved-definitions; not checkpoints, the source's copies or namesakes",
 }
 
 
@@ -139,6 +162,13 @@ def in_record(s):
             "repeats": sum(bool(call.get("doubts")) for call in s.r["calls"]),
             "failed-guests": len(s.calls["reboot"]),
             "no-majority": sum(c.reply["unconfirmed"] for c in s.ok("status")),
+            "missed-deadlines": sum(drain.get("misses_deadline", 0) for drain in lasts),
+            "erasures": sum(it.staged >= ERASED for it in s.saw("erasure")),
+            "moved-definitions": sum(
+                it.after[name].keys() != copies.keys()
+                for it in s.saw("definitions")
+                for name, copies in it.before.items()
+            ),
             "domains-on-drained-hosts": len(s.r.get("present", ())),
         }
     )

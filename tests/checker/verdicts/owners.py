@@ -20,10 +20,12 @@ from .recorder import Recorder
 
 class Domains(Recorder):
     NAMES = [f"dom-{n}" for n in range(1, 9)]
+    HOSTS = (2, 2)
+    OWNERS_CHANGE = ("state", "place", "autostart", "title", "tenant")
 
-    @staticmethod
-    def document(folder, seed):
-        document = cluster(hosts=(2, 2), user="root", cap=f"{CAP}Mbps")
+    @classmethod
+    def document(cls, folder, seed):
+        document = cluster(hosts=cls.HOSTS, user="root", cap=f"{CAP}Mbps")
         del document["vms"]
         document["core"]["tenants"] = "2Mbps"
         return document | {"seed": seed}
@@ -135,6 +137,7 @@ class Domains(Recorder):
                     )
                 ]
                 choices += [("tenant", f"t{n}", None)] * (copy.state != "shut off")
+                choices = [each for each in choices if each[0] in self.OWNERS_CHANGE]
                 self.act(name, host, *random.choice(choices))
 
         return act

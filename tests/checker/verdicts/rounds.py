@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from .client import CAP, CONTROL, RACKS, now, thread
-from .emulated import CONTROL_CAP, Emulated
+from .emulated import Emulated
 
 
 class Rounds(Emulated):
@@ -183,8 +183,9 @@ class Rounds(Emulated):
             )
             drain = self.begin_drain([first])
             self.await_drain(drain, 60)
-            words = ["drain", second, "--detach", "--cap", f"{CONTROL_CAP}Mbps"]
-            self.cli("drain", *words, places=[second], cap=CONTROL_CAP * 10**6, to=[])
+            mbps = self.lowest_cap([second])
+            words = ["drain", second, "--detach", "--cap", f"{mbps}Mbps"]
+            self.cli("drain", *words, places=[second], cap=mbps * 10**6, to=[])
             self.drained.add(second)
             self.cordon([second], False)
             self.strike(do, self.r["members"][second], 8)

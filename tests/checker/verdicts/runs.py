@@ -10,10 +10,13 @@ from pathlib import Path
 from harness import Lab, execute
 
 from .aimed import AimedAtDomains, AimedAtGuests
+from .definitions import Definitions
 from .fleets import Fleets
 from .intruders import Intruders
 from .operators import Operators
+from .rolls import Rolls
 from .sites import Sites
+from .stagings import Stagings
 from .upsets import UpsetDomains, UpsetGuests
 
 UPSETS = "orderly_stops reset_connections parts_of_control_hosts bad_links"
@@ -65,6 +68,16 @@ RUNS = {
         "suspend_in_the_pause replace_a_disk_in_the_pause edit_behind_a_dead_daemon"
         " resume_the_held_copy reboot_without_gangway lose_the_winner",
     ),
+    "rolls": (
+        Rolls,
+        "roll_with_reboots roll_that_stops cancelled_roll roll_in_a_storm missed_deadline"
+        " moves_and_returns",
+    ),
+    "stagings": (
+        Stagings,
+        "staged_calmly staged_with_restarts staged_and_damaged staged_in_vain staged_beside_owners",
+    ),
+    "definitions": (Definitions, "definitions_beside_owners definitions_in_a_storm"),
 }
 
 

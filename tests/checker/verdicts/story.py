@@ -9,6 +9,7 @@ POWER = ("power-loss", "wipe", "stale-disk")
 LOSS = (*POWER, "guest-dies")
 SILENT = (*POWER, "kill", "pause", "partition", "one-way")
 CONTROL = ["control-1", "control-2", "control-3"]
+ERASED = 200_000  # bytes that a vault without pages may have
 
 
 class Story:
@@ -59,16 +60,21 @@ class Story:
                 ):
                     fault.until = min(fault.until, other.until)
         self.sightings = collections.defaultdict(list)
+        self.stagings = collections.defaultdict(list)  # likewise, until a drain adopts them
+        self.calls["cordon"] += self._implied_cordons()
         self.moves, self.events = {}, {}
         for call in sorted(
-            self.ok("drain", "watch", "steer", "report", "drains"), key=lambda call: call.end
+            self.ok("drain", "watch", "steer", "report", "drains", "stage"),
+            key=lambda call: call.end,
         ):
             for drain in (
                 call.reply["drains"]
                 if call.op == "drains"
                 else [call.reply.get("drain", call.reply)]
             ):
-                if "state" in drain:
+                if drain.get("kind") == "STAGE_PAGES":
+                    self.stagings[drain["id"]].append((call, drain))
+                elif "state" in drain:
                     self.sightings[drain["id"]].append((call, drain))
             for move in call.reply["moves"] if call.op == "report" else ():
                 times = {
@@ -101,6 +107,44 @@ class Story:
                 move.sha = pauses[-1].get("sha256") if pauses else None
                 move.paused = pauses[-1]["monotonic_ns"] / 1e9 if pauses else move.handed_over
                 self.commits[move.guest].append(move)
+
+    def _implied_cordons(self):
+        """What rolls and returns must do to the cordons, as calls of `cordon`."""
+        writes = [(c.args["racks"], False, c.begin, c.ok and c.end) for c in self.calls["return"]]
+        for first in {c.args["roll"]: c for c in reversed(self.calls["roll"])}.values():
+            since = first.begin
+            for rack in first.args["racks"]:
+                key = first.args["roll"], rack
+                own = [it for it in self.saw("command") if (it.roll, it.rack) == key]
+                writes.append(([rack], True, since, own and own[0].begin))
+                if not own or own[-1].step != "check" or own[-1].status:
+                    break
+                since, call = own[-1].at, self.roll_call(own[-1])
+                writes.append(([rack], False, since, call.status == 0 and call.end))
+        usual = dict(op="cordon", via="implied", status=None, doubts=1)
+        return [
+            Bag(
+                args=dict(places=places, on=on),
+                begin=begin,
+                end=end or math.inf,
+                ok=bool(end),
+                **usual,
+            )
+            for places, on, begin, end in writes
+        ]
+
+    def roll_call(self, command):
+        """The run of `gangway roll` that started that command."""
+        return [call for call in self.calls["roll"] if call.begin < command.begin][-1]
+
+    def running_in(self, places, at):
+        """The host of each guest that ran there at that time, by its log."""
+        return {
+            name: it.host
+            for name, instances in self.instances.items()
+            for it in instances
+            if it.host in self.hosts_of(places) and any(b <= at <= e for b, e in it.runs)
+        }
 
     def _instances(self, lines):
         found, every = {}, []

@@ -5,9 +5,11 @@ took effect somewhere between its begin and its end, and a fault may have had an
 was undone.
 """
 
-from . import answers, counts, domains, drains, guests, lives, operators, places, sights
+from . import answers, counts, definitions, domains, drains, guests, lives, operators, places
+from . import rolls, sights, stagings
 
 MODULES = answers, guests, places, drains, domains, lives, sights, operators, counts
+MODULES += rolls, stagings, definitions
 RULES = [rule for module in MODULES for rule in module.RULES]
 
 

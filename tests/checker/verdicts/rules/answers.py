@@ -163,6 +163,7 @@ def was_stopped(s, end):
 
 
 def answers_have_their_form(s):
+    killed = [s.roll_call(it) for it in s.saw("command") if it.is_cut]
     for it in s.saw("stop"):
         if not it.ended:
             yield "F12", it.at, f"the {it.part} of {it.host} did not end in 30 s after SIGTERM"
@@ -176,7 +177,7 @@ def answers_have_their_form(s):
                 yield "F9", call.end, f"{call.op} {call.args} failed with 500, which is not repeated: {call.reply['error']}"
         if call.op == "refused" and call.status not in (400, 404):
             yield "F3", call.end, f"{call.args} was answered with {call.status}"
-        if call.via == "cli" and (call.status is None or call.status not in (0, 1, 2, 3)):
+        if call.via == "cli" and call.status not in (0, 1, 2, 3) and call not in killed:
             yield "F12", call.end, f"gangway {' '.join(call.words)} ended with {call.status}"
         if call.op in ("group", "rack-cap") and not call.ok and call.status not in (None, 503):
             yield "F3", call.end, f"{call.op} {call.args} was refused: {call.status} {call.reply or call.said}"

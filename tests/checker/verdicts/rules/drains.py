@@ -15,6 +15,7 @@ def span(s, drain):
 def at_most_once(s):
     for drain in s.sightings:
         begin, end, last = span(s, drain)
+        begin = min([begin, *(call.begin for call, _ in s.stagings.get(drain, ()))])
         if last["state"] == "FINISHED" and not s.struck(begin - 5, end + 1):
             if last["resent"] or last["pages"]["lacked_bases"] or last["uncounted_racks"]:
                 yield "A8", end, f"with no fault, {drain} reports {last['resent']} resent, {last['pages']['lacked_bases']} lacked_bases, uncounted {last['uncounted_racks']}"

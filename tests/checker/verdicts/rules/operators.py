@@ -83,13 +83,14 @@ def dry_runs_exit_as_they_say(s):
 def changed_cordons_have_events(s):
     last = max((call.begin for call in s.ok("events") if hasattr(call, "doubts")), default=0)
     events = [e for e in s.events.values() if e.kind in ("cordon", "uncordon", "drain")]
+    kind_of = lambda e: "uncordon" if e.text.startswith("uncordoned") else e.kind  # as of a return
     for place, writes in s.cordons().items():
         writes = sorted(writes)
         for (_, ended, before), (begin, end, on) in zip(writes, writes[1:]):
             kinds = ("cordon", "drain") if on else ("uncordon",)
             if ended < begin and end < last and before != on:
                 if not any(
-                    e.kind in kinds
+                    kind_of(e) in kinds
                     and place in e.subject.split()
                     and e.actor == "lab"
                     and begin - 0.01 <= e.at <= end + 0.01

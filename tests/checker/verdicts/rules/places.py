@@ -209,7 +209,7 @@ def steering_is_obeyed(s):
                         break
         to, last = sightings[0][1]["to"], sightings[-1][1]
         for move in moves:
-            if to and move.handed_over and s.racks[move.destination] not in to:
+            if to and move.handed_over and move.destination not in s.hosts_of(to):
                 yield "E9", move.opened, f"{move.guest} went to {move.destination}, not to {to}"
         if last["result"] == "CANCELLED" and not any(c.args["action"] == "CANCEL" for c in steps):
             yield "E7", sightings[-1][0].end, f"{drain} was cancelled unasked"

@@ -95,7 +95,9 @@ def measure(cluster):
     model, files = cluster.model, [cluster.layout.host(host) for host in cluster.model.hosts]
     kinds, size = _store(cluster)
     cluster.note(f"the store has {dict(kinds)}")
-    history = ("events", "moves", "drains", "retired", "eras")
+    history = ("events", "moves", "drains", "retired", "eras", "domains", "stalls")
+    for kind, most in dict(domains=model.saved_definitions, stalls=kinds["drains"]).items():
+        require(kinds[kind] <= most, f"the store has {kinds[kind]} {kind}, and needs only {most}")
     kept = [each.data_dir for each in files] + [each.libvirt / "etc/gangway" for each in files]
     half_open, pooled = _half_open(cluster), _store_connections(cluster)
     cluster.note(f"{half_open.total()} connections are half open")
@@ -114,7 +116,7 @@ def measure(cluster):
     }
 
 
-# Events (up to 10,000), a key for each forgotten drain and one for each era are meant to grow.
+# Events (up to 10,000) and a key for each forgotten drain, era and moved domain are meant to grow.
 # By how much the last third of the samples may exceed the middle third: a share, and a constant.
 _LIMITS = {
     "seconds": (0.5, 0.5),

@@ -109,6 +109,10 @@ def follow_moves(cluster):
         drain.applied.add(move["id"])
         guest = model.guests.get(move["guest"])
         cluster.counts[f"moves {move['outcome'].lower()}"] += 1
+        if "domain" in move and move["handed_over_unix_ms"] and not (guest and guest.is_saved):
+            model.saved_definitions += 1
+            if guest and move["opened_unix_ms"] >= guest.started_ms:
+                guest.is_saved = True
         if not guest or not guest.listed or move["opened_unix_ms"] < guest.started_ms - 3000:
             require(drain.disturbed, f"there was no such guest: {move}")
             continue
@@ -200,14 +204,17 @@ def _left_source(move):
 
 
 def _judge_safety(cluster, drain, done):
-    """Safety is true when it is said, and stays true until `uncordon`."""
+    """Safety is true when it is said, and stays true until `uncordon`, but not while a host that
+    is off may have booted out of reach."""
     model, safe = cluster.model, done.reply["safe_to_switch_off"]
     hosts = set(model.hosts_in(drain.places))
     require_equal(f"the status of {drain.id}", done.returncode, 0 if safe else 3)
+    unseen = hosts & model.off - model.stays_off
     if not safe:
         require(done.reply["not_safe_because"], f"{drain.id} does not say why it is not safe")
-        require(not drain.stays_safe, f"{drain.id}: {done.reply['not_safe_because']}")
+        require(unseen or not drain.stays_safe, f"{drain.id}: {done.reply['not_safe_because']}")
         return
+    require(not unseen, f"{drain.id} is called safe, but {unseen} may have booted")
     require(not model.listed(drain.places), f"{drain.id} is called safe, but has guests")
     require(all(map(model.cordoned, hosts)), f"{drain.id} is called safe, but is not cordoned")
     for vm in cluster.ask("vm list"):

@@ -83,6 +83,7 @@ def switch_on(cluster, hosts=None):
         for fault in _OUTAGES:
             cluster.undo(fault, host)
         model.off.discard(host)
+        model.stays_off.discard(host)
         for guest in model.guests.values():
             if guest.host == host and guest.autostart and not guest.listed:
                 virsh.note_started(cluster, guest)
@@ -170,6 +171,9 @@ def do_the_maintenance(cluster, drain):
     hosts = _mortal(cluster, set(cluster.model.hosts_in(drain.places)) - cluster.model.off)
     if drain.stays_safe and hosts:
         switch_off(cluster, sorted(hosts))
+        for host in sorted(hosts) * cluster.chance(0.5):
+            cluster.gangway("host confirm-off", host, "--stays-off")
+            cluster.model.stays_off.add(host)
 
 
 WEIGHTS = {passing_fault: 5, lose_a_host: 2, lose_a_guest_and_its_image: 1, switch_on: 6}

@@ -38,6 +38,7 @@ class Guest:
     network_cards: int | None = None  # None: as many as the lab gave it
     leftovers: set[str] = field(default_factory=set)  # hosts with an old definition of it
     has_disk: bool = False
+    is_saved: bool = False  # a move may have put its definition into the store
     may_be_refused: bool = False  # until it has run again: see "Limits of a move" in libvirt.md
 
     @property
@@ -83,10 +84,12 @@ class Model:
     guests: dict[str, Guest] = field(default_factory=dict)
     cordons: dict[str, float] = field(default_factory=dict)  # racks and hosts, and since when
     off: set[str] = field(default_factory=set)
+    stays_off: set[str] = field(default_factory=set)  # of those, by `confirm-off --stays-off`
     caps: dict[str, int] = field(default_factory=dict)
     groups: dict[str, dict] = field(default_factory=dict)
     stopped_ms: dict[str, float] = field(default_factory=dict)  # the last time, by guest
     restarts_in_vain: list[tuple[str, str]] = field(default_factory=list)  # these may be reported
+    saved_definitions: int = 0  # at most, with those of domains that are gone
     drains: list[Drain] = field(default_factory=list)
     restarts: list[tuple[str, str]] = field(default_factory=list)  # "restored" or "rebooted", guest
 

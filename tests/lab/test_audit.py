@@ -114,9 +114,10 @@ def test_planted_in_an_uncommitted_move(lines, events, complaint):
     assert complaint in " ".join(follow_uncommitted(lines, *events).violations)
 
 
-def final_check(lines, alive, proof=True, listed=FIRST):
+def final_check(lines, alive, proof=True, listed=FIRST, faults=()):
     vms = {GUEST: {"host": listed, "state": "running"}}
     events = [
+        *faults,
         event("returned", 5, status=0),
         event("final_check", 6, vms=vms, copies={GUEST: alive}),
     ]
@@ -124,6 +125,14 @@ def final_check(lines, alive, proof=True, listed=FIRST):
     return " ".join(
         outcome.check_final_state(Record(DEMO, events, {GUEST: lines}, {GUEST: proofs}))
     )
+
+
+@pytest.mark.parametrize(
+    "host, is_excused", [(SOURCE, True), (FIRST, True), (SECOND, False), ("control-1", False)]
+)
+def test_a_lasting_fault_excuses_only_the_guests_of_its_host(host, is_excused):
+    said = final_check(MOVED, [ARRIVE, START], faults=[struck("kill", host, 1)])
+    assert (said == "") if is_excused else ("left with copies" in said)
 
 
 def test_planted_in_the_final_check():

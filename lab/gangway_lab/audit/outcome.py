@@ -17,12 +17,13 @@ def check_final_state(record):
         yield "at the end `gangway vm list` gave no answer"
     # Without its daemon or the store, a host may not know what it should resume or end. And a drain
     # that the lab gave up on is still moving guests.
-    excused = record.last("returned").get("status", 0) is None or any(
-        fault["do"] in ("kill", "kill-libvirtd", "pause", "partition", "one-way", "disk-full")
-        for fault in lasting
-    )
-    excused = excused or _store_is_struck(record, lasting)
+    all_excused = record.last("returned").get("status", 0) is None
+    all_excused = all_excused or _store_is_struck(record, lasting)
+    hindering = ("kill", "kill-libvirtd", "pause", "partition", "one-way", "disk-full")
+    struck = {host for fault in lasting if fault["do"] in hindering for host in fault["hosts"]}
+    hindered = set(filter(record.scenario.rack_of, struck))
     for name, copies in final_check["copies"].items():
+        excused = all_excused or _may_wait_for(hindered, final_check, name)
         lines = [line for line in record.logs[name] if line["monotonic_ns"] <= final_check["ns"]]
         if lines:
             yield from _check_guest(record, final_check, name, lines[-1], copies, excused)
@@ -33,6 +34,16 @@ def check_final_state(record):
                 yield f"{name} is corrupt on {line['host']}: its proof fails"
             if line.get("connection_kept") is False and not _ever_lost_power(record, lines):
                 yield f"{name} did not keep its TCP connection"
+
+
+def _may_wait_for(hosts, final_check, name):
+    """A guest that is in a move, or has no process, may need pages that any of them holds."""
+    vm, copies = (final_check["vms"] or {}).get(name, {}), final_check["copies"][name]
+    own = {vm.get("host"), *final_check.get("definitions", {}).get(name, ())}
+    own.update(copy["host"] for copy in copies)
+    is_arriving = vm.get("destination") or vm.get("uncommitted_source")
+    is_restarting = not copies or vm.get("state") in ("booting", "restoring")
+    return bool(hosts if is_arriving or is_restarting else hosts & own)
 
 
 def _ever_lost_power(record, lines):

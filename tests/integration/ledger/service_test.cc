@@ -580,6 +580,26 @@ TEST_F(ServiceTest, AnswersAHostsFloodOfCallsOnlyAtItsShare) {
   });
 }
 
+TEST_F(ServiceTest, AControlHostTakesItsNamesakeForDeadOnlyAtItsOwnAddress) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    proto::CoordinatorRecord self;
+    self.set_name("c0");
+    self.set_api_address("successor:7443");
+    etcd::Transaction elect;
+    ledger().elections.put(elect, Ledger::kCoordinator, 0, self);
+    co_await cluster_.etcd().transact(elect, 60s);
+    co_await catch_up();
+
+    self.set_api_address("replaced:7443");
+    auto& election = StoreCluster::forever<Election>(ledger(), self);
+    const Time began = now();
+    election.start();
+    co_await election.win();
+    EXPECT_GE(now() - began, Election::kTimeout);  // in which a heartbeat would have stopped it
+  });
+}
+
 TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -201,6 +201,27 @@ TEST(Access, XmlCannotTakeMuchMemoryOrTime) {
   EXPECT_LT(with_chains(offered, live).size(), 2 * (offered.size() + live.size()));
 }
 
+TEST(Access, AnOfferMustSayWhereEachBackingChainEnds) {
+  const auto libvirt = own(check(virConnectOpen("test:///default")), virConnectClose);
+  const auto pool =
+      own(check(virStoragePoolLookupByName(libvirt.get(), "default-pool")), virStoragePoolFree);
+  constexpr char kVolume[] = "<volume><name>base</name><capacity>1</capacity></volume>";
+  const auto volume = own(check(virStorageVolCreateXML(pool.get(), kVolume, 0)), virStorageVolFree);
+  for (const std::string source : {"file='/base'", "pool='default-pool' volume='base'"}) {
+    const auto offer = [&](const std::string& below) {
+      const std::string layer = fmt::format(
+          "<backingStore><format type='qcow2'/><source {}/>{}</backingStore>", source, below);
+      pugi::xml_document xml;
+      xml.load_string(("<domain>" + disk("/top", layer) + "</domain>").c_str());
+      check_chains_end(libvirt.get(), xml.child("domain"));
+    };
+    EXPECT_NO_THROW(offer("<backingStore/>")) << source;
+    EXPECT_THAT([&] { offer(""); }, testing::ThrowsMessage<Error>(HasSubstr("does not say")))
+        << source;
+  }
+  check(virStorageVolDelete(volume.get(), 0));
+}
+
 TEST(Access, AnAllowedDirectoryAllowsNothingOutsideIt) {
   const Scratch scratch;
   const Allowed allowed{scratch / "in/", "/dev/guests", "devices/vsock", ""};

@@ -16,7 +16,7 @@ The dry run and the doctor must name each guest that a drain would refuse at onc
 | a `before_move` hook that is missing or not executable | `MoveHooks::before_move` | looks for the program |
 | an unread `pty` channel | `would_empty_a_channel` | sees whether the terminal stays full for a second |
 
-These are not foretold. `tests/defects/answers/dry_run_misses_a_hooks_veto.py` shows the first, and is expected to fail.
+These are not foretold. `tests/defects/answers/dry_run_misses_a_hooks_veto.py` shows the first, and `dry_run_misses_a_refusal_by_qemu.py` the second. Both are expected to fail.
 
 - **The veto of `before_move`.** The hook may act, and a dry run must not. An existing hook would ignore a variable that told it not to, and a second, harmless hook would not bind the first. This is the only one that a drain refuses at once.
   No fix is possible: a hook is any program, and one that takes a ticket from a service, and vetoes if there is none, answers only by taking it. A dry run that ran it would change the drain's outcome.

@@ -118,8 +118,9 @@ def in_last_rounds(lab, guest, max_pause="60s"):
 def destroy_in_its_move(domain):
     """libvirtd 9.0 crashes now and then in the migration's Perform, once it has ended the domain.
     So what follows must hold with libvirtd and without."""
+    may_crash = domain.connect().getLibVersion() // 1000 == 9_000
     try:
         domain.destroy()
     except libvirt.libvirtError:
-        if domain.connect().isAlive():
+        if domain.connect().isAlive() or not may_crash:
             raise

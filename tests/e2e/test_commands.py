@@ -50,7 +50,8 @@ def test_a_mistyped_command_is_answered_with_the_nearest_real_one():
 
 
 def test_a_maintenance_window(lab):
-    lab.up(scenario(vms(count=4)))
+    # The guests fill their destinations, so no move can be redirected, however slow its host is.
+    lab.up(scenario(vms(count=4), hosts=(3, 2), host_memory="16MiB"))
     assert "5 of 5 live" in lab.gangway("status").stdout
     assert "BROKEN" not in lab.gangway("status").stdout
 
@@ -70,9 +71,7 @@ def test_a_maintenance_window(lab):
     lab.gangway("drain", "mistyped", "--report", file, status=2)  # it must leave the file alone
     report = json.loads(file.read_text())
     assert report == ask(lab, "drains", "report")
-    outcomes = [move["outcome"] for move in report["moves"]]
-    # A loaded machine can make a host slow, which a move then rightly leaves.
-    assert [each for each in outcomes if each != "REDIRECTED"] == ["COMMITTED"] * 4
+    assert [move["outcome"] for move in report["moves"]] == ["COMMITTED"] * 4
     assert lab.gangway("drains", "report").stdout.count(" committed ") == 4
     assert "cordoned: r01" in lab.gangway("status").stdout
     assert lab.audit()["moves"]["committed"] == 4

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import libvirt
 import pytest
-from domains import Fleet, disk
+from domains import Fleet, disk, xml
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, scenario, vms, wait_for
@@ -27,7 +27,7 @@ from test_domain_arrivals import (
     moves,
     start,
 )
-from virt import Copy, Hosts, holders, is_held_on, qemu_processes
+from virt import Copy, Hosts, holders, is_held_on, move_files, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -198,6 +198,26 @@ def test_the_sources_copy_runs_on_after_an_abort_though_run_dir_was_emptied(lab)
     assert drain.wait(300) == 0
     assert boots(lab, "web") == 1
     assert list(fleet.copies("web").values()) == [RUNNING]
+
+
+@pytest.mark.parametrize("has_namesake", [False, True])
+def test_a_saved_copy_runs_on_when_its_daemon_returns_after_the_drain_has_ended(lab, has_namesake):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web", autostart=True)
+    (own,) = qemu_processes(lab, "web")
+    with root_arrived(lab, "web") as (_, qemu, destination):
+        lab.command("strike", "kill", SOURCE)
+        processes.kill([qemu])
+    wait_for(lambda: not lab.vms()["web"]["destination"])
+    lab.gangway("drains", "cancel")
+    wait_for(lambda: move_files(lab) == {SOURCE} and list(fleet.copies("web")) == [SOURCE])
+    if has_namesake:
+        fleet.connection(destination).createXML(xml("web"))
+        wait_for(lambda: destination in fleet.running().values())
+    lab.command("undo", "kill")
+    wait_for(lambda: not move_files(lab) and SOURCE in fleet.running().values())
+    assert own in qemu_processes(lab, "web")
+    assert fleet.copy(SOURCE, "web") == Copy("running", True, True)
 
 
 def test_a_quiet_stop_ends_though_run_dir_was_emptied(lab):

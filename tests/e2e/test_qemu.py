@@ -194,10 +194,9 @@ def test_a_domain_that_has_run_elsewhere_never_returns_to_its_paused_copy(lab):
     for guest in guests:
         breakpoints.release(guest, "resumed", None)
     lab.command("undo", "power-loss")
-    status = drain.wait(300)
+    assert drain.wait(300) == 3  # neither has autostart, so both are down until the audit
     lost = json.loads((lab.layout.drain_reports / "0.json").read_text())["drain"]["lost"]
-    assert {each["guest"] for each in lost} == set(guests)
-    assert status == (0 if all(each.get("destination") for each in lost) else 3)
+    assert {each["guest"]: each["destination"] for each in lost} == dict.fromkeys(guests, "")
     lab.audit()
     assert [lab.log(guest)[lives[guest]]["event"] for guest in guests] == ["start", "start"]
 

@@ -24,7 +24,10 @@ def case(fleet, name="db", source=A, destination=B):
     )
     command = f"gangway drain {source} --max-pause 20s | tail -n 3; exit ${{PIPESTATUS[0]}}"
     drain = ThreadPoolExecutor().submit(fleet.run, CONTROL, command, 600)
-    need(lambda: fleet.run(source, "test -e /root/struck")[0] == 0, 300, "the save")
+    is_struck = lambda: fleet.run(source, "test -e /root/struck")[0] == 0
+    need(lambda: is_struck() or drain.done(), 300, "the save")
+    if not is_struck() and "running" in fleet.state(destination, name):
+        return True, "the guest was handed over, and no read-only mount guarded its disk"
     need(lambda: "running" in fleet.state(destination, name), 60, "the handover, in spite of that")
     if fleet.run(source, "kill -0 $(</root/qemu)")[0] != 0:
         raise RuntimeError("libvirtd was stopped too late")

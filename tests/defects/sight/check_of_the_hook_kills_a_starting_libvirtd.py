@@ -11,7 +11,6 @@ import os
 import re
 import signal
 import threading
-import time
 from pathlib import Path
 
 import libvirt
@@ -19,30 +18,47 @@ import libvirt
 from faults_lab import Bug, CONTROL, SOURCE, run, within
 from domains import Fleet
 from gangway_lab import processes
+from harness import wait_for
 from virt import libvirtd_of
+
+HOLD = "strace -Dqq -o /dev/null -P /run/libvirtd.pid --trace=write --inject=write:delay_exit=600s"
+
+
+def status_of(pid, field):
+    return re.search(rf"{field}:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
 
 
 def has_hangup(pid, field):
-    mask = re.search(rf"{field}:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
-    return int(mask, 16) & 1
+    return int(status_of(pid, field), 16) & 1
+
+
+def start_held(lab, old):
+    """Returns the new libvirtd. It stands in the write of its pid file until its tracer ends."""
+    enter = lab.layout.host(SOURCE).enter
+    usual = enter.read_text()
+    enter.write_text(usual.replace('exec "$@"', f'exec {HOLD} "$@"'))
+    threading.Thread(target=lab.command, args=("undo", "kill-libvirtd")).start()
+
+    def has_written():
+        with contextlib.suppress(ValueError, FileNotFoundError):
+            return libvirtd_of(lab, SOURCE) != old
+
+    wait_for(has_written)
+    enter.write_text(usual)
+    return libvirtd_of(lab, SOURCE)
 
 
 def case(lab):
     fleet = Fleet(lab)
-    old = new = libvirtd_of(lab, SOURCE)
+    old = libvirtd_of(lab, SOURCE)
     lab.command("strike", "kill-libvirtd", SOURCE)
     if CONTROL:
         processes.freeze([daemon := lab.hosts()[SOURCE]["pid"]])
-    threading.Thread(target=lab.command, args=("undo", "kill-libvirtd")).start()
-    deadline = time.monotonic() + 30
-    while new == old:
-        assert time.monotonic() < deadline
-        with contextlib.suppress(ValueError, FileNotFoundError):
-            new = libvirtd_of(lab, SOURCE)
-    os.kill(new, signal.SIGSTOP)
-    assert not has_hangup(new, "SigCgt"), "the moment was missed"
+    new = start_held(lab, old)
     was_sent = within(12, lambda: has_hangup(new, "ShdPnd"))
-    os.kill(new, signal.SIGCONT)
+    tracer = int(status_of(new, "TracerPid"))
+    assert tracer and not has_hangup(new, "SigCgt"), "libvirtd was not held"
+    os.kill(tracer, signal.SIGKILL)
 
     def answers():
         with contextlib.suppress(libvirt.libvirtError):

@@ -23,9 +23,7 @@ class RollTest : public CoordinatorTest {
   }
 
   Task<> advance() {
-    while (const auto error = co_await try_await(rolls().advance(next_, "ada"), roll_)) {
-      if (error->kind() != Error::kUnknown || ++repeats_ > kMaxRepeats) throw Error(*error);
-    }
+    roll_ = co_await rolls().advance(next_, "ada");
     next_.clear_outcomes();
     for (const Roll::Rack& rack : roll_.racks()) {
       if (rack.name() == roll_.run_now()) {
@@ -46,8 +44,6 @@ class RollTest : public CoordinatorTest {
   }
 
   const std::vector<std::string> all_ = {"r1", "r2", "r3"};
-  static constexpr int kMaxRepeats = 3;  // after a 503, in all; the real client has no limit
-  int repeats_ = 0;
   api::RollRequest request_;
   api::AdvanceRoll next_;
   Roll roll_;

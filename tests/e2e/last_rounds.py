@@ -2,15 +2,16 @@
 
 import contextlib
 import json
+import os
 import struct
 import tomllib
 
 import libvirt
 from domains import Fleet, disk
-from gangway_lab import tables
+from gangway_lab import processes, tables
 from gangway_lab.breakpoints import Breakpoints
 from harness import wait_for
-from virt import has_no_job, qemu_processes
+from virt import has_no_job, libvirtd_of, qemu_processes
 
 SOURCE = "r01-h01"
 # The instructions that write an order to a port, and the order.
@@ -117,10 +118,19 @@ def in_last_rounds(lab, guest, max_pause="60s"):
 
 def destroy_in_its_move(domain):
     """libvirtd 9.0 crashes now and then in the migration's Perform, once it has ended the domain.
-    So what follows must hold with libvirtd and without."""
+    What follows must hold without libvirtd, or call restart_crashed_libvirtd() as it waits."""
     may_crash = domain.connect().getLibVersion() // 1000 == 9_000
     try:
         domain.destroy()
     except libvirt.libvirtError:
         if domain.connect().isAlive() or not may_crash:
             raise
+
+
+def restart_crashed_libvirtd(fleet):
+    """As systemd would. A source cannot settle its move without it."""
+    if not processes.is_alive(libvirtd_of(fleet.lab, SOURCE)):
+        assert "GANGWAY_LAB_OVERLAY" not in os.environ, "a newer libvirtd has crashed"
+        fleet.lab.command("strike", "kill-libvirtd", SOURCE)
+        fleet.lab.command("undo", "kill-libvirtd")
+        fleet.wait_for_libvirtd(SOURCE)

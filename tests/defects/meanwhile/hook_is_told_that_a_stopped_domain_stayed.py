@@ -6,11 +6,9 @@ and not that they have `stayed` on this host. With `control` the drain is cancel
 
 import sys
 
-from gangway_lab.processes import is_alive
 from harness import wait_for
-from last_rounds import destroy_in_its_move
+from last_rounds import destroy_in_its_move, restart_crashed_libvirtd
 from small import A, in_last_rounds, patient, run, with_breakpoints
-from virt import libvirtd_of
 
 STOPS = "control" not in sys.argv
 
@@ -25,11 +23,10 @@ def case(lab, fleet):
     with_breakpoints(lab, "web")
     domain = fleet.start(A, "web")
     fleet.wait_until_listed({"web": A})
-    libvirtd = libvirtd_of(lab, A)
     with in_last_rounds(lab, fleet, "web", "r01") as drain:
         earlier = len(records.read_text())
         destroy_in_its_move(domain) if STOPS else lab.gangway("drains", "cancel")
-    wait_for(lambda: drain.poll() is not None or not is_alive(libvirtd), 150)
+    wait_for(lambda: restart_crashed_libvirtd(fleet) or drain.poll() is not None, 150)
     told = wait_for(lambda: records.read_text()[earlier:]).split()
     return told != (["stopped"] if STOPS else ["stayed", A]), f"the hook was told {told}"
 

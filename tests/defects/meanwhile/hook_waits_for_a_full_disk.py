@@ -6,7 +6,7 @@ With `control` that disk has room.
 
 import sys
 
-from last_rounds import destroy_in_its_move
+from last_rounds import destroy_in_its_move, restart_crashed_libvirtd
 from small import A, in_last_rounds, patient, run, soon, with_breakpoints
 from small_etc import fill, small_etc
 
@@ -26,7 +26,7 @@ def case(lab, fleet):
             if "control" not in sys.argv:
                 fill(filler)
             destroy_in_its_move(domain)
-        told = soon(records.read_text, 120)
+        told = soon(lambda: restart_crashed_libvirtd(fleet) or records.read_text(), 120)
         return (told or "").split() != ["stopped"], f"the hook was told {told!r}"
 
 

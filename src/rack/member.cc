@@ -62,7 +62,7 @@ Member::Member(net::Network& network, ledger::Client& ledger,
     co_return proto::Done();
   });
   router.on<proto::LeaveLeader>(kControl, [this](auto& order, net::Call&) -> Task<proto::Done> {
-    if (order.term() != 0 && why_unfit().empty()) co_await try_await(become_leader(order.term()));
+    if (why_unfit().empty()) co_await try_await(become_leader(order.term()));
     if (connection_ && connection_->peer().name == order.host())
       connection_->close("it has been deposed");
     co_return proto::Done();
@@ -130,6 +130,7 @@ void Member::leave() {
   if (own_leader_) std::exchange(own_leader_, nullptr)->stop();
   if (connection_) connection_->close("the store has changed");
   takeover_notice_ = 0;
+  elected_.Clear();
 }
 
 // Returns that leader's term once it is lost.
@@ -139,6 +140,8 @@ Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
     leader = co_await become_leader(lost_term);
   } else {
     leader = co_await ledger_.elect_leader(proto::ElectLeader());
+    // That answer is from a cache. It may still name a deposed leader, which would keep this host.
+    if (leader.term() < elected_.term()) leader = elected_;
   }
   if (leader.term() == 0) leader = co_await become_leader(0);
   Duration stand_aside = 200ms;
@@ -256,6 +259,7 @@ Task<proto::Leader> Member::become_leader(int64_t term, Predecessor predecessor)
   campaigning_ = false;
   changed_.notify();
   if (error) throw Error(*error);
+  elected_ = leader;
   if (leader.record().host() == name() && (!own_leader_ || own_leader_->term() < leader.term())) {
     if (own_leader_) own_leader_->stop();
     const bool unanswered = takeover_notice_ != 0 && leader.takeover_notice() == takeover_notice_;

@@ -84,6 +84,7 @@ class Member {
   CondVar changed_;
   net::ConnectionPtr connection_;
   int64_t followed_term_ = 0;  // of the leader that it has joined, or is joining
+  proto::Leader elected_;      // as its latest try to lead has left the rack
   std::shared_ptr<Leader> own_leader_;
   bool campaigning_ = false;
   int64_t takeover_notice_ = 0;  // the last that this host has seen standing

@@ -163,6 +163,7 @@ proto::VaultKey MemoryLedger::vault_key(const proto::GetVaultKey& request, const
 proto::Leader MemoryLedger::elect_leader(const proto::ElectLeader& request,
                                          const Identity& caller) {
   proto::Leader& leader = leaders[request.rack().empty() ? caller.rack : request.rack()];
+  if (request.action() == proto::ElectLeader::LOOK && cached_leader) return *cached_leader;
   if (request.action() == proto::ElectLeader::LOOK || request.term() != leader.term())
     return leader;
   if (request.action() == proto::ElectLeader::TAKE) {

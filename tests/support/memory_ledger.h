@@ -24,6 +24,7 @@ class MemoryLedger {
   std::map<std::string, proto::Leader> leaders;     // by rack
   std::map<std::string, int64_t> takeover_notices;  // likewise; 0 if none stands
   std::map<std::string, proto::HoldsRecord> holds;  // likewise
+  std::optional<proto::Leader> cached_leader;       // what a LOOK gets, as from a cache that lags
   bool stores_holds = true;
   std::set<std::string> open_gangs;
   std::set<std::string> cordoned;                    // hosts

@@ -2,6 +2,7 @@
 // lower bounds are put on times, so a slow machine fails nothing.
 #include "rack/member.h"
 
+#include "proto/leaders.pb.h"
 #include "support/members.h"
 
 namespace gangway::rack {
@@ -107,6 +108,17 @@ TEST_F(Succession, ALeaderThatHasIgnoredANoticeIsNotDialledAgain) {
   lull();
   result_of(sleep(kConfirmationLasts * 2 / 3));
   member_.leader()->close("it was silent");
+  run_until([&] { return member_.leader() != nullptr; });
+  EXPECT_EQ(member_.leader()->peer().name, "a2");
+}
+
+TEST_F(Succession, ADeposedLeaderIsNotJoinedAgainWhileTheLedgersCacheStillNamesIt) {
+  members_.ledger.cached_leader = members_.ledger.leaders["a"];
+  proto::LeaveLeader order;
+  order.set_host("a1");
+  order.set_term(1);
+  const auto connection = result_of(members_.control.shared("a2", member_.network().address()));
+  result_of(connection->call<proto::Done>(order));
   run_until([&] { return member_.leader() != nullptr; });
   EXPECT_EQ(member_.leader()->peer().name, "a2");
 }

@@ -14,8 +14,8 @@ no guest resumed with other memory or ran twice, no "safe" was false, and no cou
 The first four were found by reading, and then shown by a script. No random record had one.
 
 - [A staged source that the drain leaves out forgets its pages](bugs/staged-source-forgets-its-pages.md). One lost disk then hides nine tenths of the resends.
-- [A count is called exact after a source and its receiver die](bugs/count-is-called-exact-after-two-daemons-die.md).
-- [A count is called exact after a staging is widened](bugs/count-is-called-exact-after-a-staging-is-widened.md).
+- [A count is called exact after a source and its receiver die](bugs/count-is-called-exact-after-one-receiver-was-out.md).
+- [A count is called exact after a staging is widened](bugs/staging-misses-the-failure-of-a-source-in-an-entered-rack.md).
 - [A lower cap does not reach a rack](bugs/lowered-cap-does-not-reach-a-rack.md) that is cut off from the coordinator.
 - [Three helps list no exit statuses](bugs/help-lists-no-exit-statuses.md). That had been seen before, but had no entry.
 

@@ -792,8 +792,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Pages cross twice (`resends`)
 
-- **Open:** [A count of resends is too low, and is called exact, after a source and its receiver die](count-is-called-exact-after-two-daemons-die.md)
-- **Open:** [A count of resends is too low, and is called exact, if a staging's rack is both source and destination](count-is-called-exact-after-a-staging-is-widened.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)

@@ -20,5 +20,15 @@ From 96 to 320 MiB, daemons [cut off honest hosts](check-of-the-fast-drain.md), 
 *Free* leaves out 96 MiB for what never waits: one offer of each move, one reply to each neighbour, and the pools' jobs.
 With the default an eighth is over 100 MiB, so little changes there. At 96 MiB every queue is at its floor of 2 MiB.
 
-The hashes and the index do not shrink. They take 48 bytes for each page of a guest, and about as much again in a drain.
-So the daemon refuses to start with less than 80 MiB and 1/32 of `memory`. `tests/e2e/test_daemon_memory.py` runs at that least value.
+The hashes and the index do not shrink. At first they were put at 128 bytes for each page, which a host that was filled with 8 GiB of distinct pages [passed](bugs/staged-drain-aborts-at-the-least-daemon-memory.md).
+
+| for each page that arrives | bytes, at most |
+|---|---|
+| its hashes, and its tracking | 50 |
+| where the page cache has it | 17 |
+| the host's own index, in a table that has just doubled | 64 |
+| the rack's index, likewise | 44 |
+| the record of its crossing, and a neighbour's | 16 |
+
+So the daemon refuses to start with less than 60 MiB and 1/20 of `memory`. Under 1 GiB of `memory` it stays at 80 MiB and 1/32, at which `tests/e2e/test_daemon_memory.py` runs.
+A daemon whose `daemon_memory` was set between the old least value and the new needs a higher one when it is upgraded.

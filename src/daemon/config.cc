@@ -228,8 +228,8 @@ uint64_t read_daemon_memory(const ConfigTable& root, const Config& config) {
   const uint64_t least_mib = memory_for_drains(*guest_host) / kMiB + 16;  // for stagings
   if (bytes >= least_mib * kMiB) return bytes;
   root.reject("daemon_memory",
-              fmt::format("must be at least {}MiB: a daemon needs 80 MiB, and 1/32 of `memory` for "
-                          "the hashes and the index of its guests' pages",
+              fmt::format("must be at least {}MiB: besides its queues, a daemon needs up to 1/20 of "
+                          "`memory` for the hashes and the index of its guests' pages",
                           least_mib));
 }
 

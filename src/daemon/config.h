@@ -28,7 +28,9 @@ struct GuestHostConfig {
 
 // The shortest queues, and the hashes and index entries of each page (journal/daemon-memory.md).
 inline uint64_t memory_for_drains(const GuestHostConfig& host) {
-  return (64 + (host.memory_bytes / 32 + kMiB - 1) / kMiB) * kMiB;
+  const uint64_t bytes =
+      std::max(64 * kMiB + host.memory_bytes / 32, 44 * kMiB + host.memory_bytes / 20);
+  return (bytes + kMiB - 1) / kMiB * kMiB;
 }
 
 struct ControlHostConfig {

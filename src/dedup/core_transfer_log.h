@@ -19,7 +19,6 @@ struct CoreTransfer {
   uint64_t frame;  // the same in a log and its mirror
   vault::Origin origin;
   SharedFingerprints fingerprints;
-  bool is_recorded = false;  // by a RecordWriter, in a log that this host has
 
   static uint64_t id_of(vault::LogId log, vault::Extent frame) { return log + frame.bits; }
 };
@@ -29,16 +28,11 @@ class CoreTransferLog {
  public:
   void add(CoreTransfer core_transfer);
   uint64_t bytes() const { return bytes_; }  // of memory
-  // Beyond that it forgets the oldest, for as long as those are recorded.
-  void keep_at_most(uint64_t bytes) { max_bytes_ = bytes; }
-  bool has_forgotten_some() const { return forgotten_ > 0; }
   proto::CoreTransfers list(const proto::ListCoreTransfers& request) const;
 
  private:
   std::deque<CoreTransfer> known_;
-  uint64_t forgotten_ = 0;  // a cursor counts these too
   uint64_t bytes_ = 0;
-  uint64_t max_bytes_ = UINT64_MAX;
 };
 
 }  // namespace gangway::dedup

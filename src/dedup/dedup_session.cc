@@ -34,9 +34,7 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
       arrivals_log_(arrivals_log),
       staging_disk_(staging_disk),
       cache_(std::make_shared<PageCache>(
-          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {
-  store_.core_transfers().keep_at_most(staging_disk.limits().for_transfers());
-}
+          cache_budget, [this] { return writer()->start_unsynced(vault_, gang_); })) {}
 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
@@ -115,7 +113,7 @@ page::Fingerprinter DedupSession::fingerprinter(std::string_view isolated_tenant
 IndexServer& DedupSession::server() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!server_) {
-    server_ = std::make_shared<IndexServer>(peers_, gang_.id(), gang_.is_staging());
+    server_ = std::make_shared<IndexServer>(peers_, gang_.id());
     server_->start();
   }
   return *server_;
@@ -139,6 +137,14 @@ Task<> DedupSession::sweep_staged() {
     spdlog::warn("erasing staged pages: {} (drain={})", error->what(), gang_.id());
 }
 
+uint64_t DedupSession::staging_memory() {
+  if (member_.is_staging(gang_.id())) {
+    staged_for_rack_ =
+        store_.core_transfers().bytes() + (server_ ? server_->index().memory_of_arrivals() : 0);
+  }
+  return store_.staged().memory_bytes() + staged_for_rack_;
+}
+
 RecordWriter& DedupSession::records() {
   if (!records_) records_ = std::make_shared<RecordWriter>(writer());
   return *records_;
@@ -148,36 +154,6 @@ Task<> DedupSession::read_record(std::shared_ptr<vault::Log> log, vault::Extent 
   const vault::Frame::Contents record = co_await log->unpack(extent, Priority::kNormal);
   for (CoreTransfer& each : RecordWriter::read(record))
     store_.core_transfers().add(std::move(each));
-  others_records_.emplace_back(log, extent);
-}
-
-// Those in memory come first. If some have been forgotten, all records on the disk follow.
-Task<proto::CoreTransfers> DedupSession::list_core_transfers(proto::ListCoreTransfers request) {
-  constexpr uint64_t kFirstOnDisk = uint64_t{1} << 62;
-  constexpr size_t kBytesInReply = 128 * kKiB;
-  co_await logs_loaded();
-  if (request.cursor() < kFirstOnDisk) {
-    proto::CoreTransfers reply = store_.core_transfers().list(request);
-    if (reply.cursor() == 0 && store_.core_transfers().has_forgotten_some())
-      reply.set_cursor(kFirstOnDisk);
-    co_return reply;
-  }
-  flush_records();
-  const size_t own = records_ ? records_->written().size() : 0;
-  const size_t all = own + others_records_.size();
-  size_t next = request.cursor() - kFirstOnDisk;
-  CoreTransferLog some;
-  for (; next < all && some.bytes() < kBytesInReply; ++next) {
-    const auto place = next < own ? std::pair(writer_->log(), records_->written()[next])
-                                  : others_records_[next - own];
-    const auto record = co_await place.first->unpack(place.second, Priority::kNormal);
-    for (CoreTransfer& each : RecordWriter::read(record)) some.add(std::move(each));
-  }
-  request.clear_cursor();
-  proto::CoreTransfers reply = some.list(request);
-  GANGWAY_CHECK(reply.cursor() == 0);
-  if (next < all) reply.set_cursor(kFirstOnDisk + next);
-  co_return reply;
 }
 
 const replication::Writer* DedupSession::idle_writer_of(const vault::Log& log) const {
@@ -193,7 +169,6 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
   constexpr int kFingerprintsInReply = 200'000;
   proto::ShardContents reply;
   reply.set_loading(loading_);
-  reply.set_dropped(store_.staged().dropped());
   std::vector<bool> covered(kShards);
   for (const uint32_t shard : request.shards()) {
     if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
@@ -202,7 +177,7 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
     covered[shard] = true;
     reply.set_shards(reply.shards() + 1);
   }
-  for (const page::Fingerprint fingerprint : in_flight_.being_pulled(request.with_claimed())) {
+  for (const page::Fingerprint fingerprint : in_flight_.being_pulled()) {
     if (covered[shard_of(fingerprint)]) reply.add_stored(fingerprint);
   }
   return reply;

@@ -41,6 +41,8 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   const std::shared_ptr<replication::Writer>& writer();
   std::shared_ptr<vault::Log> staging_log();  // the one that takes new pages
   Task<> sweep_staged();                      // it logs a failure
+  // What its staging takes on this host, which also indexes and records its neighbours' pages.
+  uint64_t staging_memory();
   RecordWriter& records();
   void flush_records() {
     if (records_) records_->flush();
@@ -56,8 +58,6 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   Task<> read_record(std::shared_ptr<vault::Log> log, vault::Extent extent);
 
   // Neighbours' calls.
-  // Throws if a record that is no longer in memory cannot be read.
-  Task<proto::CoreTransfers> list_core_transfers(proto::ListCoreTransfers request);
   proto::ShardContents list_shards(const proto::ListShards& request);
   Task<net::WithPayload<proto::Fetched>> fetch(
       const proto::Fetch& request,
@@ -89,7 +89,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<replication::Writer> writer_;
   std::shared_ptr<RecordWriter> records_;
-  std::vector<std::pair<std::shared_ptr<vault::Log>, vault::Extent>> others_records_;
+  uint64_t staged_for_rack_ = 0;  // bytes of the index and the records, until a drain adds to them
   InFlightPages in_flight_;
   const std::shared_ptr<const void> receiving_ = std::make_shared<bool>();
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.

@@ -15,10 +15,10 @@ Task<> InFlightPages::wait_until_past(Stage stage,
   }
 }
 
-std::vector<page::Fingerprint> InFlightPages::being_pulled(bool or_asked_for) const {
+std::vector<page::Fingerprint> InFlightPages::being_pulled() const {
   std::vector<page::Fingerprint> fingerprints;
   for (const auto& [fingerprint, entry] : pages_) {
-    if (or_asked_for || entry.stage() == Stage::kPulling) fingerprints.push_back(fingerprint);
+    if (entry.stage() == Stage::kPulling) fingerprints.push_back(fingerprint);
   }
   return fingerprints;
 }

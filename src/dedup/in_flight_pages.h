@@ -23,7 +23,7 @@ class InFlightPages {
   Task<> wait_until_past(Stage stage, std::span<const page::Fingerprint> fingerprints);
 
   void prefetch(page::Fingerprint fingerprint) const { pages_.prefetch(fingerprint); }
-  std::vector<page::Fingerprint> being_pulled(bool or_asked_for = false) const;
+  std::vector<page::Fingerprint> being_pulled() const;
 
  private:
   struct Holder : std::enable_shared_from_this<Holder> {

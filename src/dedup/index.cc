@@ -1,5 +1,7 @@
 #include "dedup/index.h"
 
+#include <numeric>
+
 namespace gangway::dedup {
 
 // Rendezvous hashing with bounded loads.
@@ -24,38 +26,27 @@ std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
 
 std::optional<Index::Entry> Index::claim(page::Fingerprint fingerprint, Host claimant,
                                          std::optional<Entry> failed) {
-  auto& [entry, is_doubted] = entries_[fingerprint];
-  is_doubted = false;
+  Entry& entry = entries_[fingerprint];
   if (entry.holder != 0 && entry != failed) return entry;
+  arrivals_[shard_of(fingerprint)] += entry.holder == 0;
   entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
   return std::nullopt;
 }
 
 void Index::announce(page::Fingerprint fingerprint, Host holder, bool stored) {
-  auto& [entry, is_doubted] = entries_[fingerprint];
-  is_doubted = false;
+  Entry& entry = entries_[fingerprint];
+  arrivals_[shard_of(fingerprint)] += entry.holder == 0 && stored;
   if (entry.holder == 0 || stored) entry.holder = holder;
 }
 
-void Index::drop(size_t shard) { ByFingerprint<Kept>::Shard().swap(entries_.shard(shard)); }
-
-size_t Index::size() {
-  size_t sum = 0;
-  for (size_t shard = 0; shard < kShards; ++shard) sum += entries_.shard(shard).size();
-  return sum;
+void Index::drop(size_t shard) {
+  ByFingerprint<Entry>::Shard().swap(entries_.shard(shard));
+  arrivals_[shard] = 0;
 }
 
-void Index::doubt(size_t shard) {
-  for (auto& [fingerprint, kept] : entries_.shard(shard)) kept.is_doubted = true;
-}
-
-void Index::confirm(page::Fingerprint fingerprint) {
-  if (Kept* kept = entries_.find(fingerprint)) kept->is_doubted = false;
-}
-
-void Index::drop_doubted(size_t shard) {
-  absl::erase_if(entries_.shard(shard), [](const auto& each) { return each.second.is_doubted; });
-  entries_.shard(shard).rehash(0);
+uint64_t Index::memory_of_arrivals() const {
+  constexpr uint64_t kMemoryOfEntry = 44;  // in a table that has just doubled
+  return kMemoryOfEntry * std::reduce(arrivals_.begin(), arrivals_.end(), uint64_t{0});
 }
 
 }  // namespace gangway::dedup

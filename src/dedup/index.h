@@ -65,23 +65,14 @@ class Index {
   // since the guest may overwrite that.
   void announce(page::Fingerprint fingerprint, Host holder, bool stored);
   void drop(size_t shard);
-  size_t size();
-
-  // These three forget the pages that no host has any longer: those that have been neither
-  // confirmed nor claimed since their shard was put in doubt.
-  void doubt(size_t shard);
-  void confirm(page::Fingerprint fingerprint);
-  void drop_doubted(size_t shard);
+  // At most, for the pages that were claimed or stored. A running guest's are left out.
+  uint64_t memory_of_arrivals() const;
 
   void prefetch(page::Fingerprint fingerprint) const { entries_.prefetch(fingerprint); }
 
  private:
-  struct Kept {
-    Entry entry;
-    bool is_doubted = false;
-  };
-
-  ByFingerprint<Kept> entries_;
+  ByFingerprint<Entry> entries_;
+  std::vector<uint32_t> arrivals_ = std::vector<uint32_t>(kShards);
 };
 
 }  // namespace gangway::dedup

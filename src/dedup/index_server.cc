@@ -10,8 +10,6 @@ namespace {
 // The delay between two replies that no claim waits for. Each reply keeps both hosts' loops busy
 // for some tens of milliseconds.
 constexpr Duration kDelayInCatchUp = 500ms;
-constexpr size_t kClaimsBetweenLooks = 16384;
-constexpr size_t kShardsPrunedAtOnce = 8;
 
 }  // namespace
 
@@ -53,54 +51,7 @@ Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::
     }
     reply.add_answers(entry ? listed_as[entry->holder] << 16 | entry->generation : 0);
   }
-  claims_ += request.fingerprints_size();
-  if (claims_ >= kClaimsBetweenLooks && std::exchange(may_prune_, false)) {
-    spawn("pruning the index", [self = shared_from_this()]() -> Task<> {
-      co_await try_await(self->prune());  // a later one makes up for it
-      self->claims_ = 0;
-      self->may_prune_ = true;
-    });
-  }
   co_return reply;
-}
-
-Task<> IndexServer::prune() {
-  if (index_.size() < pruned_size_ + pruned_size_ / 4) co_return;
-  proto::ListShards probe;
-  probe.set_gang(gang_);
-  probe.set_view(ready_view_);
-  uint64_t dropped = 0;
-  for (const std::string& host : peers_.names())
-    dropped += (co_await peers_.call<proto::ShardContents>(host, probe)).body.dropped();
-  if (dropped == pruned_for_) co_return;
-  const std::vector<uint32_t> shards = filled_shards();
-  for (size_t first = 0; first < shards.size(); first += kShardsPrunedAtOnce) {
-    const size_t end = std::min(first + kShardsPrunedAtOnce, shards.size());
-    co_await prune(std::vector(shards.begin() + first, shards.begin() + end), probe.view());
-  }
-  pruned_for_ = dropped;
-  pruned_size_ = index_.size();
-}
-
-// A host whose claim has been granted may not know that yet, so it lists its open claims too.
-Task<> IndexServer::prune(std::vector<uint32_t> shards, uint64_t view) {
-  for (const uint32_t shard : shards) index_.doubt(shard);
-  proto::ListShards request;
-  request.set_gang(gang_);
-  request.set_view(view);
-  request.set_with_claimed(true);
-  for (const std::string& host : peers_.names()) {
-    for (size_t done = 0; done < shards.size();) {
-      request.mutable_shards()->Assign(shards.begin() + done, shards.end());
-      const auto reply = (co_await peers_.call<proto::ShardContents>(host, request)).body;
-      if (reply.loading()) throw Error(Error::kConflict, "{} is still listing its logs", host);
-      for (const page::Fingerprint fingerprint : reply.stored()) index_.confirm(fingerprint);
-      for (const page::Fingerprint fingerprint : reply.resident()) index_.confirm(fingerprint);
-      done += std::max(reply.shards(), 1U);
-    }
-  }
-  if (view != peers_.view().id()) throw Error(Error::kConflict, "the rack's hosts have changed");
-  for (const uint32_t shard : shards) index_.drop_doubted(shard);
 }
 
 Task<> IndexServer::follow_views() {

@@ -13,10 +13,10 @@ namespace gangway::dedup {
 // continue. Loop only.
 class IndexServer : public std::enable_shared_from_this<IndexServer> {
  public:
-  IndexServer(RackPeers& peers, std::string gang, bool is_staging = false)
-      : peers_(peers), gang_(std::move(gang)), may_prune_(is_staging) {}
+  IndexServer(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
   void start();
   void stop();
+  const Index& index() const { return index_; }
 
   Task<proto::Answers> claim(const proto::Claim& request, const std::string& claimant);
 
@@ -27,17 +27,11 @@ class IndexServer : public std::enable_shared_from_this<IndexServer> {
   Task<> collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
                  Duration delay = {});
   Task<> catch_up_with(proto::RackView::Host host, uint64_t view);
-  Task<> prune();
-  Task<> prune(std::vector<uint32_t> shards, uint64_t view);
   Index::Host number_of(const std::string& host);
 
   RackPeers& peers_;
   const std::string gang_;
   bool stopped_ = false;
-  bool may_prune_;     // only a staging's hosts give pages up
-  size_t claims_ = 0;  // of pages, since the last look at the size
-  size_t pruned_size_ = 0;
-  uint64_t pruned_for_ = 0;  // the sum of ShardContents.dropped
   Index index_;
   std::vector<std::string> hosts_;  // by number, less one
   std::vector<bool> filled_ = std::vector<bool>(kShards);

@@ -32,11 +32,10 @@ void RecordWriter::flush() {
   const auto call_each = [all](auto callback) {
     for (const DurabilityCallbacks& each : *all) (each.*callback)();
   };
-  written_.push_back(
-      writer_->append(vault::Frame::make(writer_->log()->key(), {.kind = vault::Kind::kRecord},
-                                         as_bytes(plain), plain.size()),
-                      {.replicated = std::bind_front(call_each, &DurabilityCallbacks::replicated),
-                       .synced = std::bind_front(call_each, &DurabilityCallbacks::synced)}));
+  writer_->append(vault::Frame::make(writer_->log()->key(), {.kind = vault::Kind::kRecord},
+                                     as_bytes(plain), plain.size()),
+                  {.replicated = std::bind_front(call_each, &DurabilityCallbacks::replicated),
+                   .synced = std::bind_front(call_each, &DurabilityCallbacks::synced)});
 }
 
 std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& record) {
@@ -51,8 +50,7 @@ std::vector<CoreTransfer> RecordWriter::read(const vault::Frame::Contents& recor
   for (const proto::CoreTransfers::Frame& frame : listed.frames()) {
     transfers.push_back(
         {frame.id(), static_cast<vault::Origin>(frame.origin()),
-         share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()}),
-         /*is_recorded=*/true});
+         share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()})});
   }
   return transfers;
 }

@@ -14,14 +14,12 @@ class RecordWriter : public std::enable_shared_from_this<RecordWriter> {
 
   void add(const CoreTransfer& transfer, replication::DurabilityCallbacks callbacks);
   void flush();  // happens soon by itself
-  const std::vector<vault::Extent>& written() const { return written_; }
 
   // Throws Error::kCorrupt.
   static std::vector<CoreTransfer> read(const vault::Frame::Contents& record);
 
  private:
   const std::shared_ptr<replication::Writer> writer_;
-  std::vector<vault::Extent> written_;
   proto::CoreTransfers waiting_;
   std::vector<replication::DurabilityCallbacks> callbacks_;
 };

@@ -27,7 +27,8 @@ const char* cause(vault::Origin origin) {
     case vault::Origin::kCoreAfterDamage:
       return "its stored replicas were damaged";
     case vault::Origin::kCoreAfterLostStaging:
-      return "its staged copy was damaged, or was erased for room or for an isolated tenant";
+      return "its staged copy was damaged, or was erased from a full disk or for an isolated "
+             "tenant";
     default:
       return "its first holder was unreachable, or had lost it, when it was claimed again";
   }

@@ -11,8 +11,6 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
       net::Allow::kHosts, [this](auto& request, net::Call& call) -> Task<proto::CoreTransfers> {
         const auto found = sent_.find({request.list().gang(), call.caller().rack});
         if (found == sent_.end()) co_return proto::CoreTransfers();
-        if (found->second.is_given_up)
-          throw Error(Error::kNoRoom, "it has staged more than its daemon_memory lets it list");
         rack::Pacer::attach(member_, *call.connection);
         proto::CoreTransfers reply = found->second.core_transfers->list(request.list());
         if (reply.cursor() == 0) {
@@ -22,15 +20,21 @@ SentLog::SentLog(rack::Member& member) : member_(member) {
       });
 }
 
-std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order,
-                                                    uint64_t max_bytes) {
+std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& order) {
   const bool was_empty = sent_.empty();
   ToRack& sent = sent_[{order.gang(), order.destination_rack()}];
-  if (sent.core_transfers->bytes() > max_bytes) sent = {.is_given_up = true};
   sent.moves.push_back(order.id());
   sent.last_open = now();
   if (was_empty) spawn("forgetting departures", forget_closed_gangs());
   return sent.core_transfers;
+}
+
+uint64_t SentLog::memory_of_stagings() const {
+  uint64_t sum = 0;
+  for (const auto& [key, sent] : sent_) {
+    if (member_.is_staging(key.first)) sum += sent.core_transfers->bytes();
+  }
+  return sum;
 }
 
 // A new leader or coordinator may announce no gangs for a while. And a drain is not announced to

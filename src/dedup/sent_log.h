@@ -12,16 +12,14 @@ class SentLog {
   explicit SentLog(rack::Member& member);
 
   // Returns the log in which a move records its transfers. Call it before the move sends a page.
-  // A log of over `max_bytes` is given up, and this host then confirms nothing to that rack.
-  std::shared_ptr<CoreTransferLog> open_move(const proto::MoveOrder& order,
-                                             uint64_t max_bytes = UINT64_MAX);
+  std::shared_ptr<CoreTransferLog> open_move(const proto::MoveOrder& order);
+  uint64_t memory_of_stagings() const;  // of those that are open
 
  private:
   struct ToRack {
     std::shared_ptr<CoreTransferLog> core_transfers = std::make_shared<CoreTransferLog>();
     std::vector<uint64_t> moves;
     Time last_open;
-    bool is_given_up = false;
   };
 
   Task<> forget_closed_gangs();

@@ -62,8 +62,13 @@ void Service::route(net::Router& router) {
   router.on<proto::ListCoreTransfers>(Allow::kOwnRack,
                                       [this](auto& request, Call&) -> Task<proto::CoreTransfers> {
                                         const auto held = co_await session(request.gang());
-                                        co_return co_await held->list_core_transfers(request);
+                                        co_await held->logs_loaded();
+                                        co_return held->store().core_transfers().list(request);
                                       });
+  router.on<proto::CheckStagingRoom>(Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::Done> {
+    staging_disk_.check_memory(0);
+    co_return proto::Done();
+  });
   router.on<proto::ReviewStagedOnHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
     member_.require_leader(call);
     return review_staged(request.question());
@@ -171,7 +176,7 @@ void Service::list_logs(proto::LastWork& into) const {
 
 uint64_t Service::staged_memory() const {
   uint64_t sum = 0;
-  for (const auto& [gang, entry] : entries_) sum += entry->session->store().staged().memory_bytes();
+  for (const auto& [gang, entry] : entries_) sum += entry->session->staging_memory();
   return sum;
 }
 
@@ -191,7 +196,7 @@ Task<proto::StagedOnHost> Service::review_staged(proto::ReviewStaged review) {
   const auto held = co_await session(review.gang());
   co_await held->logs_loaded();
   StagedPages& staged = held->store().staged();
-  staged.apply(review, member_.name());
+  staged.withdraw(review);
   if (staged.awaits_sweep())
     spawn("erasing an isolated guest's pages", [held] { return held->sweep_staged(); });
   proto::StagedOnHost list = co_await staged.list_guests();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "proto/staging.pb.h"
@@ -27,21 +28,24 @@ class StagedGuest {
   std::shared_ptr<const Layout> layout() const { return layout_; }
   // A page is stored under another fingerprint than its layout's only after a collision.
   page::Fingerprint stored_as(PageNumber page) const;
-  // Returns whether that has outdated an earlier version of the page.
-  bool set(PageNumber page, page::Fingerprint fingerprint, page::Fingerprint stored);
+  // Earlier versions stay its own, since one that came back would otherwise cross again.
+  const std::deque<page::Fingerprint>& outdated() const { return outdated_; }
+  void set(PageNumber page, page::Fingerprint fingerprint, page::Fingerprint stored);
 
   std::span<Note> notes() { return notes_; }
+  Note& note(size_t part);  // it is added if need be
   proto::StagedNote write_note(size_t part) const;
-  void read_note(const proto::StagedNote& note);  // whose `part` is one of notes()
+  void read_note(const proto::StagedNote& note);
 
-  uint64_t losses_seen = 0;  // StagedPages::losses() when its last whole pass began
-  bool is_obsolete = false;  // these two as in proto::ReviewStaged
-  bool is_withdrawn = false;
+  uint64_t losses_seen = 0;   // StagedPages::losses() when its last whole pass began
+  bool is_withdrawn = false;  // as in proto::ReviewStaged
 
  private:
   const proto::StagedOwner owner_;
   const std::shared_ptr<Layout> layout_;
   std::map<PageNumber, page::Fingerprint> collided_;
+  std::deque<page::Fingerprint> outdated_;
+  const size_t parts_of_layout_;
   std::vector<Note> notes_;
 };
 

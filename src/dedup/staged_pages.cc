@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kPagesInFrame = 16;
 // What a daemon needs for a frame and for a page: see journal/staged-owners.md.
 constexpr uint64_t kMemoryOfFrame = 200;
-constexpr uint64_t kMemoryOfPage = 50;
+constexpr uint64_t kMemoryOfPage = 22;
 // A sweep lets the loop run after some milliseconds of work.
 constexpr size_t kPagesInStep = 32768;
 constexpr Duration kRestInSweep = 1ms;
@@ -103,7 +103,6 @@ void StagedPages::append(const std::shared_ptr<vault::Log>& log, const Frame& fr
 
 void StagedPages::add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                       SharedFingerprints fingerprints) {
-  outdated_ += fingerprints->size();
   indexed(log).index.add(extent, vault::Kind::kPages, std::move(fingerprints));
 }
 
@@ -178,7 +177,8 @@ uint64_t StagedPages::memory_bytes() const {
   uint64_t sum = 0;
   for (const IndexedLog& each : logs_)
     sum += kMemoryOfFrame * each.index.frames_held() + kMemoryOfPage * each.index.pages_held();
-  for (const auto& [key, guest] : guests_) sum += std::span(*guest->layout()).size_bytes();
+  for (const auto& [key, guest] : guests_)
+    sum += (guest->layout()->size() + guest->outdated().size()) * sizeof(page::Fingerprint);
   return sum;
 }
 
@@ -189,9 +189,6 @@ std::shared_ptr<StagedGuest> StagedPages::guest(const proto::StagedOwner& owner,
   if (!known) {
     known = std::make_shared<StagedGuest>(owner, pages);
     known->losses_seen = losses();
-  }
-  for (const auto& [key, other] : guests_) {
-    if (key_of(other->owner()) == key_of(owner)) other->is_obsolete = other != known;
   }
   return known;
 }
@@ -204,7 +201,7 @@ std::shared_ptr<const StagedGuest::Layout> StagedPages::find_layout(const proto:
 
 void StagedPages::assign(StagedGuest& guest, PageNumber page, page::Fingerprint fingerprint,
                          page::Fingerprint stored) {
-  outdated_ += guest.set(page, fingerprint, stored);
+  guest.set(page, fingerprint, stored);
   if (is_marking_) mark_used(stored);
 }
 
@@ -226,8 +223,8 @@ Task<> StagedPages::read_note(std::shared_ptr<vault::Log> log, vault::Extent ext
   if (!text.ParseFromArray(plain.data(), plain.size())) co_return;
   StagedGuest& owner = *guest(text.owner(), text.pages());
   StagedGuest::Note note{log, extent, text.version()};
-  if (text.part() < owner.notes().size() && note.version > owner.notes()[text.part()].version) {
-    std::swap(note, owner.notes()[text.part()]);
+  if (note.version > owner.note(text.part()).version) {
+    std::swap(note, owner.note(text.part()));
     owner.read_note(text);
   }
   if (note.log) indexed(note.log).unneeded.push_back(note.extent);
@@ -247,25 +244,15 @@ Task<> StagedPages::sync(std::shared_ptr<vault::Log> log, StagedGuest& guest) {
   co_await try_await(discard_unneeded());  // only the earlier notes, which are small
 }
 
-void StagedPages::forget_guests(bool StagedGuest::* flag) {
-  std::erase_if(guests_, [&](const auto& entry) {
-    StagedGuest& guest = *entry.second;
-    if (guest.*flag) std::ranges::copy(guest.notes(), std::back_inserter(orphaned_notes_));
-    return guest.is_withdrawn = guest.*flag;
-  });
-}
-
-void StagedPages::apply(const proto::ReviewStaged& review, const std::string& host) {
-  std::set<GuestKey> withdrawn, obsolete;
+void StagedPages::withdraw(const proto::ReviewStaged& review) {
+  std::set<GuestKey> withdrawn;
   for (const proto::StagedOwner& owner : review.withdrawn()) withdrawn.insert(key_of(owner));
-  for (const auto& each : review.obsolete()) {
-    if (each.host() == host) obsolete.insert(key_of(each.owner()));
-  }
-  for (const auto& [key, guest] : guests_) {
-    guest->is_obsolete |= obsolete.contains(key_of(guest->owner()));
-    withdrawals_ += guest->is_withdrawn = withdrawn.contains(key_of(guest->owner()));
-  }
-  forget_guests(&StagedGuest::is_withdrawn);
+  withdrawals_ += std::erase_if(guests_, [&](const auto& entry) {
+    StagedGuest& guest = *entry.second;
+    guest.is_withdrawn = withdrawn.contains(key_of(guest.owner()));
+    if (guest.is_withdrawn) std::ranges::copy(guest.notes(), std::back_inserter(orphaned_notes_));
+    return guest.is_withdrawn;
+  });
 }
 
 Task<proto::StagedOnHost> StagedPages::list_guests() {
@@ -285,13 +272,9 @@ Task<proto::StagedOnHost> StagedPages::list_guests() {
 // ---- Sweeps
 
 bool StagedPages::is_worth_a_sweep() const {
-  uint64_t pages = 0;
-  for (const IndexedLog& each : logs_) {
-    if (each.index.log().is_removed() && each.index.pages_held() > 0) return true;
-    pages += each.index.pages_held();
-  }
-  return outdated_ > pages / 16 ||
-         std::ranges::any_of(guests_, [](const auto& entry) { return entry.second->is_obsolete; });
+  return std::ranges::any_of(logs_, [](const IndexedLog& each) {
+    return each.index.log().is_removed() && each.index.pages_held() > 0;
+  });
 }
 
 void StagedPages::mark_used(page::Fingerprint fingerprint) {
@@ -307,11 +290,15 @@ void StagedPages::mark_used(page::Fingerprint fingerprint) {
 Task<> StagedPages::unlist_unused() {
   const uint64_t withdrawals = withdrawals_;
   size_t work = 0;
-  outdated_ = 0;
   is_marking_ = true;
   for (const auto guests = guests_; const auto& [key, guest] : guests) {
     for (size_t page = 0, pages = guest->layout()->size(); page < pages; ++page) {
       if (const page::Fingerprint stored = guest->stored_as(page)) mark_used(stored);
+      if (++work % kPagesInStep == 0) co_await sleep(kRestInSweep);
+    }
+    // NOLINTNEXTLINE(modernize-loop-convert): it may grow
+    for (size_t i = 0; i < guest->outdated().size(); ++i) {
+      mark_used(guest->outdated()[i]);
       if (++work % kPagesInStep == 0) co_await sleep(kRestInSweep);
     }
   }
@@ -368,7 +355,6 @@ Task<> StagedPages::discard_unneeded() {
 
 Task<> StagedPages::sweep(std::function<std::shared_ptr<vault::Log>()> open) {
   const Semaphore::Permit permit = co_await sweeping_.acquire();
-  if (!awaits_sweep()) forget_guests(&StagedGuest::is_obsolete);
   co_await unlist_unused();
   for (size_t i = 0; i < logs_.size(); ++i) {  // NOLINT(modernize-loop-convert): it may grow
     auto& [index, used, unneeded] = logs_[i];

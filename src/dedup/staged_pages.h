@@ -39,7 +39,7 @@ class StagedPages {
   // Whether some were found damaged, or were erased to free the disk.
   bool has_lost_some() const { return losses() > 0; }
   uint64_t dropped() const { return dropped_; }  // by sweeps, in pages
-  uint64_t memory_bytes() const;                 // with their share of the rack's index
+  uint64_t memory_bytes() const;
 
   // A guest is known by its source too, since deltas show a source something of the earlier pages.
   // Under another dedup domain its fingerprints would seem damaged.
@@ -56,13 +56,12 @@ class StagedPages {
 
   // A page that only a withdrawn guest has is never read again. A sweep must then follow, since
   // all reads wait for it.
-  void apply(const proto::ReviewStaged& review, const std::string& host);
+  void withdraw(const proto::ReviewStaged& review);
   bool awaits_sweep() const { return withdrawals_ != swept_withdrawals_; }
   Task<proto::StagedOnHost> list_guests();
 
-  // A sweep erases the pages that no guest has, and those of obsolete guests. They are otherwise
-  // kept, since one that came back would cross again. It throws if the disk fails.
-  bool is_worth_a_sweep() const;
+  // A sweep erases the pages that are no guest's. It throws if the disk fails.
+  bool is_worth_a_sweep() const;  // it still indexes a log that has been erased
   Task<> sweep(std::function<std::shared_ptr<vault::Log>()> open);
 
  private:
@@ -79,7 +78,6 @@ class StagedPages {
   std::pair<vault::Log*, vault::Location> locate(page::Fingerprint fingerprint) const;
   vault::Extent put(const std::shared_ptr<vault::Log>& log, const vault::Frame& frame);
   void write_note(const std::shared_ptr<vault::Log>& log, StagedGuest& guest, size_t part);
-  void forget_guests(bool StagedGuest::* flag);
   void mark_used(page::Fingerprint fingerprint);
   Task<> unlist_unused();
   Task<> rewrite(LogIndex& index, uint32_t frame, std::shared_ptr<vault::Log> to);
@@ -89,8 +87,7 @@ class StagedPages {
   std::map<GuestKey, std::shared_ptr<StagedGuest>> guests_;
   std::vector<StagedGuest::Note> orphaned_notes_;  // they go only after their guests' pages
   std::shared_ptr<vault::Log> open_;
-  uint64_t end_ = 0;       // of that
-  uint64_t outdated_ = 0;  // at most so many pages are no guest's
+  uint64_t end_ = 0;  // of that
   uint64_t damaged_ = 0;
   uint64_t dropped_ = 0;
   uint64_t withdrawals_ = 0, swept_withdrawals_ = 0;

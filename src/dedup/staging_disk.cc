@@ -42,6 +42,11 @@ uint64_t StagingDisk::bytes() const {
   return sum;
 }
 
+void StagingDisk::check_memory(uint64_t more) const {
+  if (contents_.memory_bytes() + more > limits_.memory_bytes)
+    throw Error(Error::kNoRoom, "{}", kNoMemoryToStage);
+}
+
 std::string StagingDisk::why_no_room(uint64_t more) const {
   if (const std::string fault = vault_.disk().fault(); !fault.empty())
     return "its destination's disk has failed: " + fault;
@@ -50,8 +55,7 @@ std::string StagingDisk::why_no_room(uint64_t more) const {
   if (staged > limits_.disk_bytes)
     return fmt::format("its destination's staging_disk is only {}",
                        format_bytes(limits_.disk_bytes));
-  if (contents_.memory_bytes() > limits_.for_pages())
-    return "its destination's daemon_memory has no room for more";
+  if (contents_.memory_bytes() > limits_.memory_bytes) return std::string(kNoMemoryToStage);
   const uint64_t free = vault_.free_bytes();
   if (free < more + std::max(kLeftFree, staged / kStagedForEachByteFree))
     return fmt::format("its destination's disk has only {} left", format_bytes(free));

@@ -7,10 +7,10 @@ namespace gangway::dedup {
 struct StagingLimits {
   uint64_t disk_bytes = UINT64_MAX;
   uint64_t memory_bytes = UINT64_MAX;  // what the daemon has beyond the needs of a drain
-
-  uint64_t for_transfers() const { return memory_bytes / 4; }  // in a CoreTransferLog
-  uint64_t for_pages() const { return memory_bytes - for_transfers(); }
 };
+constexpr std::string_view kNoMemoryToStage =
+    "daemon_memory has no room for more staged pages; raise it, or cancel the staging to drop the "
+    "outdated ones";
 
 // The part of a host's vault that holds staged pages, of all gangs. Those are only hints, so they
 // leave a share of the disk free, and are erased if it fills up anyway. Loop only.
@@ -31,6 +31,8 @@ class StagingDisk {
         contents_(std::move(contents)) {}
 
   const StagingLimits& limits() const { return limits_; }
+  // Throws Error::kNoRoom unless stagings may take that much more of the daemon's memory.
+  void check_memory(uint64_t more) const;
 
   // A log's id tells whether it is one of these, so that needs no key.
   bool owns(const vault::Log& log) const;
@@ -40,7 +42,7 @@ class StagingDisk {
   uint64_t bytes() const;
 
   // Holds that much room while the result lives. Throws Error::kNoRoom if there is none, even once
-  // all other reservations have ended, and outdated pages have gone.
+  // all other reservations have ended.
   Task<std::shared_ptr<const void>> reserve(uint64_t bytes);
   // Erases logs for as long as the disk is nearly full. Those that `is_in_use` accepts go last.
   Task<> give_way(std::function<bool(const vault::Log&)> is_in_use);

@@ -16,7 +16,8 @@ namespace gangway::move {
 class EarlyPages : public dedup::ResidentMemory, public std::enable_shared_from_this<EarlyPages> {
  public:
   EarlyPages(size_t pages, std::string isolated_tenant)
-      : isolated_tenant_(std::move(isolated_tenant)), table_(std::in_place, pages) {}
+      : isolated_tenant_(std::move(isolated_tenant)),
+        table_(std::in_place, pages, page::DigestTable::Density::kSparse) {}
 
   // As PageSink's. Any thread. It returns false if the caller must write them to the guest instead.
   bool keep(std::span<const PageNumber> pages, Bytes bytes, std::span<const page::Hashes> hashes);

@@ -1,5 +1,7 @@
 #include "page/digest_table.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -16,6 +18,15 @@ Digest root_of(const std::vector<Digest>& branches, const Digest& of_device_stat
   return hash_of(std::array{hash_of(branches), of_device_state});
 }
 
+std::shared_ptr<void> zeros(size_t bytes, DigestTable::Density density) {
+  if (density == DigestTable::Density::kFull || bytes == 0)
+    return std::shared_ptr<uint8_t[]>(std::make_unique<uint8_t[]>(bytes));
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw Error(Error::kNoRoom, "there is no memory for a guest's hashes");
+  madvise(memory, bytes, MADV_NOHUGEPAGE);
+  return {memory, [bytes](void* mapped) { munmap(mapped, bytes); }};
+}
+
 }  // namespace
 
 std::vector<PageNumber> members_of(const PageSet& set) {
@@ -26,9 +37,10 @@ std::vector<PageNumber> members_of(const PageSet& set) {
   return pages;
 }
 
-DigestTable::DigestTable(size_t pages)
-    : digests_(pages),
-      tags_(pages),
+DigestTable::DigestTable(size_t pages, Density density)
+    : memory_(zeros(pages * (sizeof(Digest) + sizeof(SharedTag)), density)),
+      digests_(static_cast<Digest*>(memory_.get()), pages),
+      tags_(reinterpret_cast<SharedTag*>(digests_.data() + pages), pages),
       branches_((pages + kPagesInBranch - 1) / kPagesInBranch),
       branch_current_(branches_.size()),
       changed_(branches_.size()) {}

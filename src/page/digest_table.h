@@ -21,7 +21,9 @@ class DigestTable {
  public:
   static constexpr size_t kPagesInChunk = 512;  // a huge page
 
-  explicit DigestTable(size_t pages);
+  // A sparse table takes memory only near the pages that are set, at the cost of a fault for each.
+  enum class Density { kFull, kSparse };
+  explicit DigestTable(size_t pages, Density density = Density::kFull);
 
   size_t size() const { return digests_.size(); }
   const Digest& digest(PageNumber page) const { return digests_[page]; }
@@ -45,8 +47,11 @@ class DigestTable {
  private:
   static constexpr size_t kPagesInBranch = 64;
 
-  std::vector<Digest> digests_;
-  std::vector<std::array<std::atomic<uint64_t>, 2>> tags_;
+  using SharedTag = std::array<std::atomic<uint64_t>, 2>;
+
+  std::shared_ptr<void> memory_;  // of these two
+  std::span<Digest> digests_;
+  std::span<SharedTag> tags_;
   std::vector<Digest> branches_;
   std::vector<std::atomic<bool>> branch_current_;
   std::vector<std::atomic<uint64_t>> changed_;  // a bit for each page of each branch

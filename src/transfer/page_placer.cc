@@ -36,8 +36,7 @@ void PagePlacer::record(WrittenPages& written, PulledSize size,
   const dedup::CoreTransfer transfer{
       written.frame ? dedup::CoreTransfer::id_of(writer.log()->id(), stored_at[0].frame())
                     : random_id(),
-      written.label.origin, dedup::share_fingerprints(std::move(written.label.fingerprints)),
-      /*is_recorded=*/!written.frame};
+      written.label.origin, dedup::share_fingerprints(std::move(written.label.fingerprints))};
   session.store().core_transfers().add(transfer);
   if (!written.frame) session.records().add(transfer, std::move(callbacks));
   if (!destination_.puller) acknowledge(written, transfer.frame, size);

@@ -62,15 +62,24 @@ proto::StagedOwner owner_of(const proto::StagedGuest& guest) {
   return owner;
 }
 
+// A guest's list takes its memory at once, however few of its pages will fit.
+std::shared_ptr<dedup::StagedGuest> admit(dedup::StagedPages& staged,
+                                          const dedup::StagingDisk& disk,
+                                          const proto::StagedOwner& owner, size_t pages) {
+  if (!staged.find_layout(owner, pages)) disk.check_memory(pages * sizeof(page::Fingerprint));
+  return staged.guest(owner, pages);
+}
+
 }  // namespace
 
 DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
                                  dedup::StagingDisk& disk, const proto::StagedGuest& guest,
                                  size_t pages, net::ConnectionPtr source)
-    : disk_(disk),
+    : peers_(session->peers()),
+      disk_(disk),
       log_(session->staging_log()),
       staged_(session->store().staged()),
-      guest_(staged_.guest(owner_of(guest), pages)),
+      guest_(admit(staged_, disk, owner_of(guest), pages)),
       sink_(std::make_unique<HashSink>(*session, guest_)),
       receiver_(session, *sink_, transfer::Keeping::kStaged, std::move(source),
                 "guest=" + guest.guest()) {}
@@ -78,9 +87,30 @@ DestinationPass::DestinationPass(std::shared_ptr<dedup::DedupSession> session,
 Task<proto::Accepted> DestinationPass::accept(const proto::Offer& offer) {
   const auto pages =
       transfer::read_runs(offer.pages(), sink_->table().size(), transfer::kMaxPagesInOffer);
+  offered_ += pages.size();
+  co_await check_neighbours();
   const auto room = co_await disk_.reserve(pages.size() * kPageSize);
   staged_.introduce(log_, *guest_);
   co_return co_await receiver_.accept(offer);
+}
+
+// Neighbours index these pages, and may have less memory than this host. One that does not answer
+// is about to lose its part of the index.
+Task<> DestinationPass::check_neighbours() {
+  constexpr size_t kPagesBetweenChecks = 16384;  // under 1 MiB of a neighbour's memory
+  const Semaphore::Permit turn = co_await checking_.acquire();
+  if (offered_ < next_check_) co_return;
+  TaskGroup all;
+  for (const std::string& host : peers_.names()) {
+    if (host == peers_.own_name() || peers_.is_slow(host)) continue;
+    all.start([this, host]() -> Task<> {
+      const proto::CheckStagingRoom request;
+      const auto error = co_await try_await(peers_.call<proto::Done>(host, request));
+      if (error && error->kind() == Error::kNoRoom) throw Error(*error);
+    });
+  }
+  co_await all.join();
+  next_check_ = offered_ + kPagesBetweenChecks;
 }
 
 Task<> DestinationPass::finish() {

@@ -19,6 +19,9 @@ class DestinationPass {
   void stop() { receiver_.stop(); }
 
  private:
+  Task<> check_neighbours();
+
+  dedup::RackPeers& peers_;
   dedup::StagingDisk& disk_;
   const std::shared_ptr<vault::Log> log_;
   dedup::StagedPages& staged_;
@@ -26,6 +29,8 @@ class DestinationPass {
   const std::shared_ptr<dedup::StagedGuest> guest_;
   const std::unique_ptr<transfer::PageSink> sink_;
   transfer::PageReceiver receiver_;
+  size_t offered_ = 0, next_check_ = 0;  // in pages
+  Semaphore checking_;
 };
 
 }  // namespace gangway::agent

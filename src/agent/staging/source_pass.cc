@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "dedup/staging_disk.h"
 #include "move/wind_down.h"
 
 namespace gangway::agent {
@@ -67,6 +68,8 @@ Task<> SourcePass::stage(std::shared_ptr<guest::LocalGuest> local_guest) {
                     access.guest().dedup_domain() != local_guest->isolated_tenant();
   if (is_other_guest_)
     throw Error(Error::kConflict, "it has changed since the staging was planned");
+  if (host_.sent_log.memory_of_stagings() > max_log_bytes_)
+    throw Error(Error::kNoRoom, "{}: {}", host_.member.name(), dedup::kNoMemoryToStage);
 
   auto source = co_await compute().run([&] { return std::make_unique<StillPages>(local_guest); });
   const std::function<bool()> is_wanted = [this] { return !is_stopped_; };
@@ -88,7 +91,7 @@ Task<> SourcePass::connect(const proto::StagingAccess& access, std::unique_ptr<S
   source_ = source.get();
   sender_ = std::make_shared<transfer::PageSender>(
       std::move(source), access.gang(), access.ticket_key(), host_.member, connection_,
-      host_.sent_log.open_move(order_, max_log_bytes_), host_.sender_context);
+      host_.sent_log.open_move(order_), host_.sender_context);
   connection_->state<std::weak_ptr<transfer::PageSender>>() = sender_;
 }
 

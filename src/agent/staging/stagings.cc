@@ -34,7 +34,7 @@ Stagings::Stagings(move::Host& host, vault::Vault& vault, dedup::Service& dedup,
 Task<proto::MoveEnded> Stagings::send(proto::MoveOrder order, net::ConnectionPtr leader) {
   stop_passes_over(order.guest());
   const auto pass =
-      std::make_shared<SourcePass>(host_, order, dedup_.staging_disk().limits().for_transfers());
+      std::make_shared<SourcePass>(host_, order, dedup_.staging_disk().limits().memory_bytes);
   const auto entry = passes_.insert(passes_.end(), pass);
   const auto is_same_guest = [&](const auto& other) {
     return other->order().guest() == order.guest();

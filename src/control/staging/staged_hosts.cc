@@ -92,14 +92,7 @@ Task<> StagedHosts::review(proto::DrainRecord record) {
     request.add_hosts(host);
     request.set_timeout_ms(kHostTimeout / 1ms);
     for (const auto& held : hosts_[host].list.guests()) {
-      const auto& planned = ledger::staged_guest(record.staging(), held.owner().guest());
-      if (is_withdrawn(held.owner())) {
-        *request.add_withdrawn() = held.owner();
-      } else if (planned.destination() != host || !is_entry_of(held.owner(), planned)) {
-        proto::ReviewStaged::Obsolete& obsolete = *request.add_obsolete();
-        obsolete.set_host(host);
-        *obsolete.mutable_owner() = held.owner();
-      }
+      if (is_withdrawn(held.owner())) *request.add_withdrawn() = held.owner();
     }
   }
   Names served;

@@ -3,13 +3,13 @@ them. It is staged once, and then drained. The destinations go over that limit, 
 and the source off, and the move aborts. It needs 11 GiB of memory.
 
 control: there is no staging.
+large: the domain has 8 GiB, and its destination serves the whole index of its rack.
 """
 
-# Open: it has shown again on a busy machine.
-# Breaks: F12
 # Slow: it moves 5 GiB.
 
 import subprocess
+import sys
 import time
 
 from pages_lab import (
@@ -28,12 +28,12 @@ from harness import BIN, wait_for
 from virt import Hosts, cluster
 from domains import xml
 
-DESTINATIONS = ("r02-h01", "r02-h02")
-GIB = 5
+GIB, DESTINATIONS = (8, ["r02-h01"]) if "large" in sys.argv else (5, ["r02-h01", "r02-h02"])
+HOSTS = 1 + len(DESTINATIONS)
 
 
 def case():
-    document = cluster(hosts=(1, 2), cap="900Mbps", user="root")
+    document = cluster(hosts=(1, len(DESTINATIONS)), cap="900Mbps", user="root")
     del document["vms"], document["core"]["tenants"]
     for rack in document["racks"]:
         rack["host_memory"] = f"{GIB}GiB"
@@ -41,7 +41,7 @@ def case():
         hosts = Hosts(lab)
         log = lambda host: lab.layout.host(host).log.read_text()
         count = lambda words: sum(log(host).count(words) for host in hosts.uris)
-        wait_for(lambda: count("ready, with") == 3)
+        wait_for(lambda: count("ready, with") == HOSTS)
         for host in hosts.uris:
             lab.command("strike", "kill", host)
         for host in DESTINATIONS:
@@ -57,7 +57,8 @@ def case():
         hosts.connection("r01-h01").defineXML(domain).create()
         write_memory(lab, "db", GIB << 30, new_pages)
         lab.command("undo", "kill")
-        wait_for(lambda: count("ready, with") == 6 and len(live_hosts(lab)) == 3 and lab.vms())
+        wait_for(lambda: count("ready, with") == 2 * HOSTS)
+        wait_for(lambda: len(live_hosts(lab)) == HOSTS and lab.vms())
 
         if not CONTROL:
             say("stage: status", attempt(lab, "stage", "r01")[0])

@@ -93,6 +93,9 @@ TEST_F(Staging, ErasesThePagesThatOnlyAWithdrawnGuestHas) {
   ScriptedGuest& neighbour = cluster_.boot("a1", kContent);
   stage(bank, "b1");
   stage(neighbour, "b1");
+  neighbour.on("a1").write(0, pages_from(5000, 7));  // for one round
+  stage(neighbour, "b1");
+  neighbour.on("a1").write(0, pages_from(1, 7));
   const proto::StagedOnHost left = cluster_.review_staged("b1", &bank);
   ASSERT_EQ(left.guests_size(), 1);
   EXPECT_EQ(left.guests(0).owner().guest(), neighbour.name);
@@ -112,43 +115,51 @@ TEST_F(Staging, ListsAGuestAsLostOnceItsLogHasGone) {
   EXPECT_FALSE(cluster_.review_staged("b1").guests().at(0).is_whole());
 }
 
-// Each limit holds two or three rounds. The last round brings the first one's pages back.
-class StagingWithLittleRoom : public Staging {
- protected:
-  void repeat() {
-    for (const auto* host : {"c1", "c2"}) cluster_.start_host(host);
-    cluster_.await_hosts();
-    ScriptedGuest& guest = cluster_.boot("a1", kContent);
-    stage(guest, "c1");
-    for (const int first : {1000, 2000, 3000, 1}) {
-      guest.on("a1").write(0, pages_from(first, kPages));
-      EXPECT_EQ(stage(guest, "c1").pages().crossed(), kPages);
-    }
-    EXPECT_TRUE(cluster_.review_staged("c1").guests().at(0).is_whole());
-    EXPECT_EQ(move(guest, "c1").pages().crossed(), 0);
-    cluster_.ledger.hosts.erase("a1");  // so the count has only the rack's own records
-    EXPECT_EQ(cluster_.resends('c'), kPages);
-  }
-};
-
-TEST_F(StagingWithLittleRoom, OnDiskGivesUpOutdatedPages) {
-  cluster_.max_staged_bytes = 4 * kMiB;
-  repeat();
-}
-
-TEST_F(StagingWithLittleRoom, InMemoryGivesUpOutdatedPages) {
+// The limit holds under two rounds. The guest then gets its first pages back.
+TEST_F(Staging, StopsAtItsShareOfMemoryAndKeepsWhatItHas) {
   cluster_.max_staging_memory = 40 * kKiB;
-  repeat();
-}
-
-TEST_F(StagingWithLittleRoom, StopsOnceItsMemoryHoldsOnlyCurrentPages) {
-  cluster_.max_staging_memory = 48 * kKiB;
   cluster_.start_host("b4");
   cluster_.await_hosts();
-  cluster_.stage(cluster_.boot("a1", pages_from(1000, 3 * kPages)), "b4");
-  const StagePass pass = cluster_.stage(cluster_.boot("a1", kContent), "b4");
+  ScriptedGuest& guest = cluster_.boot("a1", kContent);
+  stage(guest, "b4");
+  StagePass pass;
+  for (const int first : {1000, 2000}) {
+    guest.on("a1").write(0, pages_from(first, kPages));
+    pass = cluster_.stage(guest, "b4");
+  }
   EXPECT_EQ(pass.outcome(), StagePass::NO_DISK);
   EXPECT_THAT(pass.reason(), HasSubstr("daemon_memory"));
+  guest.on("a1").write(0, kContent);
+  EXPECT_EQ(move(guest, "b4").pages().crossed(), 0);
+  EXPECT_EQ(cluster_.resends('b'), 0);
+}
+
+TEST_F(Staging, StopsForANeighbourThatHasNoMemoryToIndexMore) {
+  cluster_.max_staging_memory = kKiB;
+  cluster_.start_host("b4");
+  cluster_.await_hosts();
+  stage(cluster_.boot("a1", kContent), "b1");
+  const StagePass pass = cluster_.stage(cluster_.boot("a1", pages_from(1000, kPages)), "b1");
+  EXPECT_EQ(pass.outcome(), StagePass::NO_DISK);
+  EXPECT_THAT(pass.reason(), HasSubstr("b4: daemon_memory"));
+}
+
+TEST_F(Staging, StopsAtASourceThatHasNoMemoryToRecordMore) {
+  cluster_.max_staging_memory = kKiB;
+  cluster_.start_host("a2");
+  cluster_.await_hosts();
+  stage(cluster_.boot("a2", kContent), "b1");
+  const StagePass pass = cluster_.stage(cluster_.boot("a2", pages_from(1000, kPages)), "b1");
+  EXPECT_EQ(pass.outcome(), StagePass::NO_DISK);
+  EXPECT_THAT(pass.reason(), HasSubstr("a2: daemon_memory"));
+}
+
+TEST_F(Staging, RefusesAGuestWhoseListOfPagesAloneDoesNotFit) {
+  cluster_.max_staging_memory = kKiB;
+  cluster_.start_host("b4");
+  cluster_.await_hosts();
+  EXPECT_EQ(cluster_.stage(cluster_.boot("a1", kContent), "b4").outcome(), StagePass::NO_DISK);
+  EXPECT_EQ(cluster_.review_staged("b4").guests_size(), 0);
 }
 
 // The guest's last pages are nearly its first ones. The cap keeps the offers short.

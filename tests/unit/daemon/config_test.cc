@@ -87,6 +87,8 @@ TEST_F(ConfigTest, TheDaemonsMemoryMustSufficeForItsGuestsPages) {
   EXPECT_EQ(read(std::string("daemon_memory = \"112MiB\"\n") + kHost).daemon_memory, 112 * kMiB);
   expect_refused(kHost, "data_dir", "daemon_memory = \"111MiB\"\ndata_dir",
                  "d.toml:6: daemon_memory: must be at least 112MiB");
+  expect_refused(kHost, "\"1GiB\"", "\"8GiB\"\ndaemon_memory = \"336MiB\"",
+                 "daemon_memory: must be at least 470MiB");
 }
 
 TEST_F(ConfigTest, ARemovedSettingSaysWhatToDoInstead) {

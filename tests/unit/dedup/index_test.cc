@@ -9,18 +9,6 @@ namespace {
 constexpr page::Fingerprint kFingerprint = 12345;
 constexpr std::nullopt_t kYours = std::nullopt;
 
-TEST(Index, ForgetsOnlyThePagesThatAreNeitherConfirmedNorClaimedWhileInDoubt) {
-  Index index;
-  for (const size_t page : {1, 2, 3}) index.claim(page * kShards, 1);
-  index.doubt(0);
-  index.confirm(1 * kShards);
-  index.claim(2 * kShards, 2);
-  index.claim(4 * kShards, 2);
-  index.drop_doubted(0);
-  for (const size_t page : {1, 2, 3, 4})
-    EXPECT_EQ(index.claim(page * kShards, 3).has_value(), page != 3);
-}
-
 TEST(Indexes, GiveAPageToItsFirstClaimantAndOnlyOnce) {
   Index index;
   EXPECT_EQ(index.claim(kFingerprint, 2), kYours);

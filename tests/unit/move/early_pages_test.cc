@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/memory_limit.h"
 #include "move/guest_pages.h"
 #include "support/inert_guest.h"
 #include "support/pages.h"
@@ -35,6 +36,14 @@ struct EarlyPagesTest : testing::Test {
       proto::GuestDefinition(), InstanceId{1}, std::make_unique<EmptyVmm>(), /*empty=*/true);
   std::optional<GuestSink> sink{std::in_place, proto::GuestDefinition(), kPages};
 };
+
+// The guest gets a table of its own. A second whole one would take 192 MiB.
+TEST_F(EarlyPagesTest, TakeNoMemoryForTheHashesOfPagesThatComeLater) {
+  const uint64_t before = private_memory_bytes();
+  sink.emplace(proto::GuestDefinition(), 16 * kGiB / kPageSize);
+  write(0, pages_from(1, kPages));
+  EXPECT_LT(private_memory_bytes(), before + 64 * kMiB);
+}
 
 TEST_F(EarlyPagesTest, ReachTheGuestAndOverwriteNoNewerOnes) {
   const auto for_others = sink->as_resident();

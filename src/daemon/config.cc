@@ -227,10 +227,11 @@ uint64_t read_daemon_memory(const ConfigTable& root, const Config& config) {
   if (guest_host == nullptr) return bytes;
   const uint64_t least_mib = memory_for_drains(*guest_host) / kMiB + 16;  // for stagings
   if (bytes >= least_mib * kMiB) return bytes;
-  root.reject("daemon_memory",
-              fmt::format("must be at least {}MiB: besides its queues, a daemon needs up to 1/20 of "
-                          "`memory` for the hashes and the index of its guests' pages",
-                          least_mib));
+  root.reject(
+      "daemon_memory",
+      fmt::format("must be at least {}MiB: besides its queues, a daemon needs up to 1/20 of "
+                  "`memory` for the hashes and the index of its guests' pages",
+                  least_mib));
 }
 
 // A host for guests takes its name and its rack from its certificate.

@@ -32,7 +32,9 @@ bool StagingDisk::has_logs_of(const std::string& gang) const {
 }
 
 std::shared_ptr<vault::Log> StagingDisk::new_log(const std::string& gang) {
-  return vault_.log(gang, ledger::new_log_id(gang, writer_));
+  auto log = vault_.log(gang, ledger::new_log_id(gang, writer_));
+  if (limits_.disk_bytes != UINT64_MAX) log->allocate_exactly();
+  return log;
 }
 
 uint64_t StagingDisk::bytes() const {
@@ -50,9 +52,12 @@ void StagingDisk::check_memory(uint64_t more) const {
 std::string StagingDisk::why_no_room(uint64_t more) const {
   if (const std::string fault = vault_.disk().fault(); !fault.empty())
     return "its destination's disk has failed: " + fault;
+  // A page may need a frame of its own, with a block for its label. The guests' lists follow as
+  // their passes end.
+  const uint64_t overhead = more + contents_.memory_bytes();
   for (const auto& log : logs()) more += log->queued_bytes();
   const uint64_t staged = bytes() + more;
-  if (staged > limits_.disk_bytes)
+  if (staged + overhead > limits_.disk_bytes)
     return fmt::format("its destination's staging_disk is only {}",
                        format_bytes(limits_.disk_bytes));
   if (contents_.memory_bytes() > limits_.memory_bytes) return std::string(kNoMemoryToStage);

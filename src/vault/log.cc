@@ -194,7 +194,7 @@ Task<std::optional<Error>> Log::write_some() {
 
 Task<> Log::write(std::span<const LogFile::Piece> pieces) {
   const auto file = co_await open(Mode::kToWrite);
-  co_await disk_->run(Disk::kWrite, [&] { file->write(pieces); });
+  co_await disk_->run(Disk::kWrite, [&] { file->write(pieces, allocates_ahead_); });
   if (file != file_) throw Error(Error::kConflict, "{} was replaced meanwhile", path_.string());
   for (const LogFile::Piece& piece : pieces) {
     unsynced_.insert(piece.extent);

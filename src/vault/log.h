@@ -45,7 +45,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
   size_t queued_bytes() const { return queued_bytes_; }
-  uint64_t file_bytes() const;  // without its holes
+  uint64_t file_bytes() const;                           // without its holes
+  void allocate_exactly() { allocates_ahead_ = false; }  // and not up to 64 MiB ahead
   size_t frames_lost() const { return lost_.size(); }
   void check_writable() const;  // throws as wait_for_capacity() does
   bool is_refusing() const { return failure_ || sync_failure_; }  // for one of those reasons
@@ -137,6 +138,7 @@ class Log : public std::enable_shared_from_this<Log> {
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
   bool removed_ = false;
+  bool allocates_ahead_ = true;
   CondVar progress_;
 
   Semaphore syncing_;

@@ -66,18 +66,18 @@ void LogFile::find_frames(const LogKey& key, Search& search, Time until) const {
   } while (!search.is_over() && now() < until);
 }
 
-void LogFile::write(std::span<const Piece> pieces) {
+void LogFile::write(std::span<const Piece> pieces, bool allocates_ahead) {
   for (auto first = pieces.begin(), last = first; first != pieces.end(); first = last) {
     last = first + 1;
     while (last != pieces.end() && last->extent.offset() == last[-1].extent.end()) ++last;
-    write_run({first, last});
+    write_run({first, last}, allocates_ahead);
   }
 }
 
-void LogFile::write_run(std::span<const Piece> pieces) {
+void LogFile::write_run(std::span<const Piece> pieces, bool allocates_ahead) {
   const uint64_t begin = pieces.front().extent.offset();
   const uint64_t end = pieces.back().extent.end();
-  if (end > allocated_ && begin <= allocated_) {
+  if (allocates_ahead && end > allocated_ && begin <= allocated_) {
     // Appending to space that is already the file's spares each sync a change of its size.
     allocated_ = end + std::clamp(end / 4, kMiB, 64 * kMiB) / kBlockSize * kBlockSize;
     fallocate(file_.descriptor(), 0, begin, allocated_ - begin);

@@ -40,14 +40,15 @@ class LogFile {
   // Takes the search further by one read, and by more while that time has not come.
   void find_frames(const LogKey& key, Search& search, Time until) const;
 
-  void write(std::span<const Piece> pieces);  // in the order of their extents
+  // The pieces are in the order of their extents.
+  void write(std::span<const Piece> pieces, bool allocates_ahead);
   void sync();
   void punch_all_but(const std::set<Extent>& needed) const;
   void punch(std::span<const Extent> frames) const;  // throws if the file system has no holes
 
  private:
   bool try_punch(uint64_t offset, uint64_t size) const;
-  void write_run(std::span<const Piece> pieces);  // which lie end to end
+  void write_run(std::span<const Piece> pieces, bool allocates_ahead);  // they lie end to end
 
   const Path path_;
   File file_;

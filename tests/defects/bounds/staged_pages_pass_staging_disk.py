@@ -7,9 +7,6 @@ stopped does not give that back.
 control: the pages need only half of the limit.
 """
 
-# Open: the space that a log allocates ahead is not kept within staging_disk.
-# Breaks: F9
-
 import tomllib
 
 from gangway_lab import tables

@@ -117,7 +117,7 @@ TEST_F(Staging, ListsAGuestAsLostOnceItsLogHasGone) {
 
 // The limit holds under two rounds. The guest then gets its first pages back.
 TEST_F(Staging, StopsAtItsShareOfMemoryAndKeepsWhatItHas) {
-  cluster_.max_staging_memory = 40 * kKiB;
+  cluster_.max_staging_memory = 28 * kKiB;
   cluster_.start_host("b4");
   cluster_.await_hosts();
   ScriptedGuest& guest = cluster_.boot("a1", kContent);

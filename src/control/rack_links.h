@@ -80,7 +80,7 @@ class RackLinks {
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool expects_staging(const std::string& rack, const std::string& gang, uint64_t cap) const;
   // Waits until no rack's leader grants at more than the cap that is stored now, or that rack has
-  // been given up on, which ends its moves. Throws Error::kUnknown if that takes too long.
+  // been given up on: see rack/cap_lease.h. Throws Error::kUnknown if that takes too long.
   Task<> await_caps();
   // Null if it has not started.
   const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;

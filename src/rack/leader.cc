@@ -36,6 +36,7 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
       term_(elected.term()),
       uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since, elected.holds())),
       view_(std::move(inherited)),
+      cap_lease_(std::make_shared<CapLease>(uplink_, network.failure_timeout())),
       coordinator_term_(elected.coordinator_term()) {
   view_.clear_cap_bits_per_second();
   view_.clear_gangs();
@@ -261,6 +262,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   coordinator_term_ = request.term();
   uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty(),
                    request.reserve_bytes_per_second());
+  cap_lease_->renew(coordinator.shared_from_this());
   uplink_->set_senders({request.senders().begin(), request.senders().end()});
   proto::RackView next = view_;
   next.set_cap_bits_per_second(request.cap_bits_per_second());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rack/admission.h"
+#include "rack/cap_lease.h"
 #include "rack/relay.h"
 
 namespace gangway::rack {
@@ -57,6 +58,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   proto::RackView view_;
   CondVar changed_;
 
+  const std::shared_ptr<CapLease> cap_lease_;
   int64_t coordinator_term_;  // the latest that it knows of
   Admission admission_;
   CondVar orders_changed_;

@@ -25,8 +25,7 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
       term_(term),
       grant_lifetime_(net::grant_lifetime(network.failure_timeout())),
       begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
-  // A budget keeps a third of so low a cap in reserve.
-  for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
+  forget_cap();
   if (!vacant_since) return;
   // A host that is cut off tells nobody what waits in its sockets, but its grants expire.
   const double held = inherited.is_little() ? HoldPromise::kLittle : AskQueue::kMostHeld;
@@ -86,6 +85,11 @@ void Uplink::set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve) {
   busy_ = busy;
   changed_.notify();
   confirmation_wanted_.notify();
+}
+
+// A budget keeps a third of so low a cap in reserve.
+void Uplink::forget_cap() {
+  for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
 }
 
 void Uplink::recheck_leadership() {

@@ -30,6 +30,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
 
   // Until it is set, grants keep to what the lowest cap allows. `reserve` is as for Budget.
   void set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve = 0);
+  void forget_cap();  // as if it had never been set
   void set_senders(std::set<std::string> racks) { strangers_.set_senders(std::move(racks)); }
   void recheck_leadership();  // something suggests that there is a new leader: find out now
 

@@ -130,7 +130,7 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
   const auto reconciler = co_await coordinator_.informed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   const ledger::Ledger& ledger = records_.ledger;
-  const auto permit = co_await reconciler->await_turn();
+  auto permit = co_await reconciler->await_turn();
   if (reconciler->last_withdrawal > asked)
     throw Error(Error::kUnknown, "this request may be older than another change; send it again");
   std::string id;
@@ -158,6 +158,8 @@ Task<api::Drain> StagingApi::start(api::StageRequest request, std::string actor)
     event.request_id = request.request_id();
     return event;
   });
+  permit.reset();
+  if (request.has_cap_bits_per_second()) co_await reconciler->cluster.racks.await_caps();
   co_return reconciler->progress(id);
 }
 

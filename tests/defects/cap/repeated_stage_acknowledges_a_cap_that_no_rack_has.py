@@ -7,8 +7,6 @@ changes the same cap, and answers as soon as it is stored.
 control: the cap is lowered as `drains set-cap` does it.
 """
 
-# Open: a repeat of a staging does not wait until the racks have its lower cap.
-# Breaks: A10
 # Slow: it takes about 30 s.
 
 import time

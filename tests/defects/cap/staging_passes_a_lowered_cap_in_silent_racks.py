@@ -9,8 +9,6 @@ grant at the old cap until another coordinator takes over.
 control: it is a drain, and not a staging.
 """
 
-# Open: a pass outlasts the giving up of its racks, and keeps its old cap.
-# Breaks: A10
 # Slow: it takes about 40 s.
 
 import time

@@ -131,5 +131,32 @@ TEST_F(Succession, DoesNotWaitAgainAfterATakeoverNoticeHasStoodForLong) {
   EXPECT_THAT(members_.log.text(), testing::HasSubstr("granting in 0 ms"));
 }
 
+TEST(Leader, KeepsToTheLowestCapOnceItHasLostTheCoordinator) {
+  constexpr uint64_t kAsked = 64 * kKiB;  // which is more than one grant of that cap
+  Members members;
+  net::Network& network = members.join({"a1", net::Identity::Role::kHost, "a"}, 2s);
+  auto& member =
+      forever<Member>(network, members.client_of(network), [] { return proto::HostHealth(); });
+  spawn("taking part", member.run());
+  run_until([&] { return member.leader() != nullptr; });
+  const auto granted = [&] {
+    proto::AskGrant request;
+    request.set_bytes(kAsked);
+    proto::ReleaseGrant report;
+    report.set_delivered(result_of(member.leader()->call<proto::Grant>(request)).bytes());
+    member.leader()->tell(report);
+    return report.delivered();
+  };
+  proto::SyncRack sync_request;
+  sync_request.set_cap_bits_per_second(1'000'000'000);
+  members.sync_rack("a", sync_request);
+  EXPECT_EQ(granted(), kAsked);
+  members.control.disconnect_shared("a1", member.network().address(), "it is cut off");
+  result_of(sleep(5s));  // when the coordinator gives up
+  EXPECT_LT(granted(), kAsked);
+  members.sync_rack("a", sync_request);
+  EXPECT_EQ(granted(), kAsked);
+}
+
 }  // namespace
 }  // namespace gangway::rack

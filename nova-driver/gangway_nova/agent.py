@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 VERSION = 1
+REQUEST_ID_PREFIX = "req-67616e67-7761-8079-8000-"  # of Gangway's calls to Nova
 _CALL_SECONDS = 60  # gangwayd's slowest answer takes 10
 _BIND_SECONDS = 30  # for gangwayd to restart
 _FIRST_RETRY_SECONDS = 0.1
@@ -98,6 +99,10 @@ class Claim:
             if state == "arrived" and seen != state:
                 on_arrival()
         return state
+
+    def is_known(self) -> bool:
+        """Whether this host has its claim, or a move of its instance that is not settled."""
+        return self._call("wait", seen="")["state"] != "unknown"
 
     def abort(self) -> None:
         """Only a wish. The outcome says whether it came in time."""

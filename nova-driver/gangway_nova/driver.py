@@ -21,11 +21,12 @@ from oslo_config import cfg
 
 from . import history, peers
 from .admission import Admission
-from .agent import Agent, AgentError, Claim, persist
+from .agent import REQUEST_ID_PREFIX, Agent, AgentError, Claim, persist
 from .departure import Departure, logging_failure
 from .finisher import Finisher
 from .gate import Gate
 from .notes import Notes
+from .orders import WaitingOrders
 from .records import Records, settle
 
 CONF.register_opt(
@@ -68,7 +69,9 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
                 " Give [cinder] in nova.conf an auth_type and credentials, as [neutron] has."
             )
         super().init_host(host)
-        self._notes = Notes(Path(CONF.state_path, f"gangway-{host}"))
+        folder = Path(CONF.state_path, f"gangway-{host}")
+        self._notes, waiting = Notes(folder), WaitingOrders(Notes(folder / "orders"))
+        orders = waiting.all()
         manager, agent = self._manager, self._agent
         noted = [Departure.from_note(manager, agent, note) for note in self._notes.all()]
         unprepared = [
@@ -83,23 +86,30 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         def init_unless_moving(
             context: contexts.RequestContext, instance: objects.Instance
         ) -> None:
-            if self._departures_of(instance.uuid):
-                self._lost_tasks[instance.uuid] = instance.task_state
-            else:
+            if not self._departures_of(instance.uuid):
                 init_instance(context, instance)
+            elif all(each.arguments["instance"].uuid != instance.uuid for each in orders.values()):
+                self._lost_tasks[instance.uuid] = instance.task_state
 
         manager._init_instance = init_unless_moving
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
-        Gate(manager, self._is_moving, self._end_moves, self._refuse_to_leave).install()
+        gate = Gate(manager, self._is_moving, self._end_moves, self._refuse_to_leave, waiting)
+        gate.install()
         self._admission.guard_arrivals()
         peers.answer_questions(manager)
         for each in self._departures:
-            utils.spawn(self._resume, each, each in noted, init_instance)
+            utils.spawn(self._once_started, self._resume, each, each in noted, init_instance)
+        for note, order in orders.items():
+            utils.spawn(self._once_started, gate.take_up, note, order)
         utils.spawn(Finisher(manager, agent).poll, self._host.get_hostname())
 
-    def _resume(self, departure: Departure, is_noted: bool, init: Callable[..., None]) -> None:
+    def _once_started(self, work: Callable[..., None], *arguments: object) -> None:
         while not self._has_started():
             time.sleep(_POLL_SECONDS)
+        with logging_failure("go on after the restart"):
+            work(*arguments)
+
+    def _resume(self, departure: Departure, is_noted: bool, init: Callable[..., None]) -> None:
         context = contexts.get_admin_context()
         uuid, outcome = departure.claim.instance, "unknown"
         if is_noted:
@@ -177,6 +187,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
                 destination_xml = self._destination_xml(instance, guest, migrate_data)
                 consoles = list(self._get_serial_ports_from_guest(guest))
                 self._notes.save(departure.claim.migration, departure.note())
+            elif context.global_id.startswith(REQUEST_ID_PREFIX):  # Nova would ignore the cap
+                raise exception.MigrationError(reason="Gangway has given its request up")
         except Exception:
             _log.exception("Could not hand the migration of %s to Gangway", instance.uuid)
             return self._end(context, departure, "stayed")

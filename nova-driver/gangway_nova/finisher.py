@@ -1,5 +1,6 @@
-"""Polls gangwayd, and ends the migrations and the deleted guests that the coordinator names."""
+"""Polls gangwayd, and ends the migrations and the deleted guests that their sources cannot."""
 
+import itertools
 import time
 from collections.abc import Callable
 
@@ -12,9 +13,12 @@ from nova.conf import CONF
 from . import history
 from .agent import VERSION, Agent, persist
 from .departure import logging_failure
+from .orphans import Orphans
+from .ports import free_ports
 from .records import settle
 
 _POLL_SECONDS = 1
+_POLLS_PER_SEARCH = 30  # each search is a query of Nova's database
 
 
 class Finisher:
@@ -23,16 +27,19 @@ class Finisher:
         self._driver = manager.driver
         self._agent = agent
         self._finishing: set[str] = set()
+        self._adopted: set[str] = set()  # only saves repeating their repair
 
     def poll(self, node: str) -> None:
         limit = CONF.max_concurrent_live_migrations
         about = {"host": CONF.host, "node": node, "max_concurrent_live_migrations": limit}
-        while True:
+        for count in itertools.count():
             reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
             for order in reply["finish"]:
                 self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
             for uuid in reply.get("deleted", ()):
                 self._begin(self._end_deleted, uuid)
+            if count % _POLLS_PER_SEARCH == 0:
+                self._begin(lambda _: self._adopt_orphans(), "orphans")
             time.sleep(_POLL_SECONDS)
 
     def _begin(self, work: Callable[..., None], uuid: str, *rest: str) -> None:
@@ -46,6 +53,16 @@ class Finisher:
         if uuid not in self._finishing:
             self._finishing.add(uuid)
             utils.spawn(run)
+
+    def _adopt_orphans(self) -> None:
+        orphans = Orphans(self._manager, self._agent)
+        for each in orphans.find():
+            with logging_failure(f"adopt migration {each.uuid}"):
+                if each.uuid not in self._adopted and (outcome := orphans.outcome(each)):
+                    if outcome == "moved":
+                        self._end_deleted(each.instance_uuid)
+                    self._finish(each.instance_uuid, each.uuid, outcome)
+                    self._adopted.add(each.uuid)
 
     def _end_deleted(self, uuid: str) -> None:
         """Nova tells no host of a deletion while it takes the instance's host for dead."""
@@ -67,6 +84,8 @@ class Finisher:
                 self._driver.power_off(instance)
 
         utils.synchronized(uuid)(end)()
+        for last in history.find_migrations(instance_uuid=uuid)[-1:]:
+            free_ports(filter(None, [last.source_compute, last.dest_compute]))
 
     def _finish(self, uuid: str, migration: str, outcome: str) -> None:
         """Ends a migration whose source cannot."""

@@ -15,17 +15,16 @@ from nova.compute.manager import ComputeManager
 
 from . import entries, history, peers
 from .agent import persist
+from .orders import Order, WaitingOrders
 from .records import Records, settle
 
 _log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class _Order:
-    name: str
+class _Order(Order):
     entry: Callable[..., Any]
-    context: contexts.RequestContext
-    arguments: dict[str, Any]
+    note: str = ""  # if it has waited since before a restart
 
     def carry_out(self) -> Any:
         return self.entry(self.context, **self.arguments)
@@ -37,6 +36,7 @@ class Gate:
     is_moving: Callable[[str], bool]
     end_moves: Callable[[str], bool]  # returns whether the instance had any
     refuse_second_copy: Callable[[objects.Instance], None]
+    waiting: WaitingOrders
 
     def install(self) -> None:
         for name in entries.ORDERS + entries.CALLS:
@@ -49,6 +49,14 @@ class Gate:
         self._guard("resize_instance", self._begin_cold_migration)
         self._guard("prep_snapshot_based_resize_at_source", self._leave_cell)
 
+    def take_up(self, note: str, order: Order) -> None:
+        """For an order that was waiting when nova-compute stopped."""
+        if persist(f"check the order {order.name}", order.is_overtaken):
+            return self.waiting.drop(note)
+        entry = getattr(self.manager, order.name).__wrapped__
+        noted = _Order(order.name, order.context, order.arguments, entry, note)
+        self._follow_guest(noted, order.arguments["instance"])
+
     def _guard(self, name: str, guard: Callable[[_Order, objects.Instance], Any]) -> None:
         entry = getattr(self.manager, name)
 
@@ -56,14 +64,19 @@ class Gate:
         def guarded(context: contexts.RequestContext, *own: Any, **sent: Any) -> Any:
             if own:  # only the manager itself gives arguments by position
                 return entry(context, *own, **sent)
-            return guard(_Order(name, entry, context, sent), sent["instance"])
+            return guard(_Order(name, context, sent, entry), sent["instance"])
 
         setattr(self.manager, name, guarded)
 
     def _follow_guest(self, order: _Order, instance: objects.Instance) -> Any:
         if instance.host != self.manager.host or order.arguments.get("recreate"):
             return order.carry_out()  # an evacuation, which Driver checks
-        was_moving = self.end_moves(instance.uuid)
+        note = order.note
+        if not note and order.name in entries.ORDERS and self.is_moving(instance.uuid):
+            note = self.waiting.add(order)
+        was_moving = self.end_moves(instance.uuid) or bool(note)
+        if note:
+            self.waiting.drop(note)
         now = history.find_instance(order.context, instance.uuid)
         if not now or not now.host or (now.host == instance.host and not was_moving):
             return order.carry_out()

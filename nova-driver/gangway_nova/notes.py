@@ -1,4 +1,4 @@
-"""What a source needs to end its migrations after a restart. It outlasts a loss of power."""
+"""What a source needs after a restart. It outlasts a loss of power."""
 
 import os
 from pathlib import Path
@@ -13,15 +13,15 @@ class Notes:
     def all(self) -> list[str]:
         return [file.read_text() for file in self._folder.glob("*.json")]
 
-    def save(self, migration: str, text: str) -> None:
-        partial = self._folder / f"{migration}.partial"
+    def save(self, name: str, text: str) -> None:
+        partial = self._folder / f"{name}.partial"
         partial.write_text(text)
         _sync(partial)
         partial.replace(partial.with_suffix(".json"))
         _sync(self._folder)
 
-    def drop(self, migration: str) -> None:
-        (self._folder / f"{migration}.json").unlink(missing_ok=True)
+    def drop(self, name: str) -> None:
+        (self._folder / f"{name}.json").unlink(missing_ok=True)
         _sync(self._folder)
 
 

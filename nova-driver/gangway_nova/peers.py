@@ -38,11 +38,22 @@ def repeat_order(manager: ComputeManager, instance: objects.Instance) -> None:
         client(manager, context, instance.host).cast(context, _REPEAT, instance=instance)
 
 
+def _service_of(host: str) -> Any:
+    services = objects.ServiceList.get_by_host(contexts.get_admin_context(), host)
+    return next((each for each in services if each.binary == "nova-compute"), None)
+
+
+def is_gone(manager: ComputeManager, host: str) -> bool:
+    """Whether its service has been deleted, or is both forced down and silent."""
+    if not (service := _service_of(host)):
+        return True
+    is_forced_down, service.forced_down = service.forced_down, False
+    return is_forced_down and not manager.compute_api.servicegroup_api.service_is_up(service)
+
+
 def runs_guest(manager: ComputeManager, host: str, instance: objects.Instance) -> bool | None:
     """None if that host does not say. Whoever forces a service down vouches that its host is off."""
-    context = contexts.get_admin_context()
-    services = objects.ServiceList.get_by_host(context, host)
-    service = next((each for each in services if each.binary == "nova-compute"), None)
+    context, service = contexts.get_admin_context(), _service_of(host)
     if not service or service.forced_down:
         return False
     if not manager.compute_api.servicegroup_api.service_is_up(service):

@@ -21,6 +21,7 @@ from nova.volume import cinder
 from oslo_utils import timeutils
 
 from . import history
+from .ports import free_ports
 
 # These tasks change the same records.
 _RIVAL_TASKS = ("rebuild", "shelving")
@@ -53,7 +54,8 @@ class Records:
         """`status` is "completed" if the guest has moved."""
         instance, migration = history.find_instance(self._context, self._uuid), self._migration
         if not instance:
-            return self.erase(status)
+            self.erase(status)
+            return free_ports(self._ends() if migration else [self._manager.host])
         is_young = not timeutils.is_older_than(migration.created_at, _CONDUCTORS_SECONDS)
         if migration.status == "accepted" and not migration.dest_compute and is_young:
             raise exception.MigrationError(reason="Nova's conductor may still bind its ports")

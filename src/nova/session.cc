@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/bytes.h"
 #include "base/names.h"
 #include "base/pool.h"
 #include "nova/shallow_json.h"
@@ -10,6 +11,8 @@ namespace gangway::nova {
 namespace {
 
 constexpr Duration kBetweenLogins = 2s;  // that fail
+// Nova passes a request's id on to nova-compute, whose driver knows Gangway's migrations by it.
+constexpr char kRequestIdPrefix[] = "req-67616e67-7761-8079-8000-";
 
 // Ussuri has both versions.
 struct Api {
@@ -68,6 +71,8 @@ Task<Json> Session::call(Service service, std::string method, std::string path, 
   const Semaphore::Permit permit = co_await calls_.acquire();
   HttpClient::Request request{method, path, {}, body.is_null() ? "" : print_json(body)};
   request.headers["OpenStack-API-Version"] = fmt::format("{} {}", api.type, api.version);
+  request.headers["X-OpenStack-Request-ID"] =
+      fmt::format("{}{:012x}", kRequestIdPrefix, random_id() >> 16);
   std::string& token = request.headers["X-Auth-Token"];
   for (bool is_repeat = false;; is_repeat = true) {
     co_await log_in(token);

@@ -232,7 +232,7 @@ def test_the_repair_of_a_failed_preparation_outlasts_neutron(nova):
     nova.start()
     instance, migration = fail_preparation(nova)
     nova.own._do_live_migration.side_effect = exception.MigrationError(reason="no Neutron")
-    nova.neutron.list_ports = MagicMock(side_effect=[OSError, nova.neutron.list_ports(nova.uuid)])
+    nova.neutron.list_ports = MagicMock(side_effect=[OSError, nova.neutron.list_ports()])
     with refused("no Neutron"):
         nova.manager._do_live_migration(nova.context, "there", instance, False, migration, None)
     assert (nova.instance().task_state, nova.neutron.bindings) == (None, {"here": "ACTIVE"})

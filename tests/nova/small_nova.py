@@ -7,7 +7,7 @@ import threading
 import uuid
 from concurrent.futures import Future
 from types import SimpleNamespace
-from unittest.mock import MagicMock
+from unittest.mock import ANY, MagicMock
 
 from nova import context as contexts
 from nova import objects, rpc, utils
@@ -62,9 +62,18 @@ class Neutron:
 
     def __init__(self):
         self.bindings = {"here": "ACTIVE"}
+        self.port = {"id": "port", "device_id": ANY, "device_owner": "compute:nova"}
+        self.port["revision_number"] = 1
 
-    def list_ports(self, device_id):
-        return {"ports": [{"id": "port"}]}
+    def list_ports(self, **filters):
+        active = next((host for host, status in self.bindings.items() if status == "ACTIVE"), "")
+        matches = filters.pop("binding:host_id", ANY) in list(self.bindings)
+        matches &= all(self.port[key] == value for key, value in filters.items())
+        return {"ports": [self.port | {"binding:host_id": active}] * matches}
+
+    def update_port(self, port, body, revision_number):
+        assert revision_number == self.port["revision_number"], "Neutron fails with 412"
+        self.port |= body["port"] | {"revision_number": revision_number + 1}
 
     def get(self, path):
         return {"bindings": [dict(host=h, status=s, profile={}) for h, s in self.bindings.items()]}
@@ -74,6 +83,7 @@ class Neutron:
         self.bindings = dict.fromkeys(self.bindings, "INACTIVE") | {host: "ACTIVE"}
 
     def delete_port_binding(self, port, host):
+        assert self.port["device_owner"].startswith("compute:"), "Neutron fails with 400"
         del self.bindings[host]
 
 
@@ -101,12 +111,7 @@ class SmallNova:
         patch(records.cinder, "cinderclient", lambda *_, **__: self.cinder)
         patch(manager.driver, "load_compute_driver", lambda api, _: driver.Driver(api))
         patch(manager.report, "SchedulerReportClient", MagicMock())
-        self.manager = manager.ComputeManager()
-        self.driver = self.manager.driver
-        self.driver._host = self.own.libvirt
-        for name in OF_MANAGER:
-            patch(self.manager, name, getattr(self.own, name))
-        self.manager._get_power_state = lambda _: power_state.RUNNING if self.domains else 0
+        self.make_manager()
         self.shares = {self.uuid: {"here"}}  # Placement's providers, by consumer
         self.own.reportclient.get_allocs_for_consumer = lambda _, consumer: {
             "allocations": {
@@ -124,6 +129,15 @@ class SmallNova:
         self.claim = folder / "claims" / self.uuid
         self.claim.parent.mkdir()
 
+    def make_manager(self):
+        """As a new process would."""
+        self.manager, self.spawned = manager.ComputeManager(), []
+        self.driver = self.manager.driver
+        self.driver._host = self.own.libvirt
+        for name in OF_MANAGER:
+            setattr(self.manager, name, getattr(self.own, name))
+        self.manager._get_power_state = lambda _: power_state.RUNNING if self.domains else 0
+
     def _make_database(self, folder, patch):
         CONF.set_override("host", "here")
         CONF.set_override("state_path", str(folder))
@@ -132,7 +146,7 @@ class SmallNova:
         fresh.configure(connection=f"sqlite:///{folder}/nova.db", sqlite_synchronous=False)
         patch(database.context_manager, "_root_factory", fresh._factory)
         models.BASE.metadata.create_all(fresh.writer.get_engine())
-        for host in ("here", "there"):
+        for host in ("here", "there", "third"):
             database.service_create(
                 self.context, {"host": host, "binary": "nova-compute", "topic": "compute"}
             )

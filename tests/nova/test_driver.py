@@ -94,6 +94,6 @@ def test_the_gate_and_the_repair_on_novas_own_records(tmp_path):
     packages = cloud.unpack()
     paths = {"PYTHONPATH": packages / "usr/lib/python3/dist-packages"}
     paths["PYTHONPYCACHEPREFIX"] = packages / "bytecode"
-    cases = Path(__file__).with_name("driver_cases.py")
+    cases = sorted(Path(__file__).parent.glob("*_cases.py"))
     command = sys.executable, "-m", "pytest", "-qWignore", "--noconftest", "--basetemp", tmp_path
-    subprocess.run([*command, cases], env=os.environ | paths, check=True)
+    subprocess.run([*command, *cases], env=os.environ | paths, check=True)

@@ -1,9 +1,10 @@
 """Gangway drains a real OpenStack. faults.py has the longer campaign."""
 
 import ast
+import time
 
 import pytest
-from gangway_lab import linux, processes
+from gangway_lab import libvirt_host, linux, processes
 from gangway_nova import entries
 from harness import BIN, needs_root
 from moves import Drain, held, never_twice, service_of, strike
@@ -11,6 +12,7 @@ from nova_lab import cloud, servers
 from nova_lab.api import NOVA, Api
 
 SOURCE = "r01-h01"
+NEARLY_A_DRAINS_PATIENCE = 100  # seconds. It gives up after 120, and may hear of Nova's end late.
 
 
 def check_that_each_entry_of_novas_manager_is_classed():
@@ -39,6 +41,7 @@ def test_a_drain_outlasts_nova_compute_and_an_evacuation():
                 drain = Drain(site, "r01")
                 drain.wait_for("the move", is_caught)
                 restart = strike(site, "nova-compute", SOURCE)
+                struck = time.monotonic()
             site.wait_for("the arrival", lambda: server.events()[-1]["host"] != SOURCE)
             server.echo()
 
@@ -56,21 +59,26 @@ def test_a_drain_outlasts_nova_compute_and_an_evacuation():
 
             api.put(NOVA, f"/os-services/{service['id']}", {"forced_down": False})
             restart()
-            if drain.status() != 0:  # it waits two minutes, and a busy machine may need more
+            server.wait_for_agreement()
+            outage = time.monotonic() - struck
+            if drain.status() != 0:
+                assert outage > NEARLY_A_DRAINS_PATIENCE  # as on a busy machine
                 stall = f"gave up waiting for {server.domain}: nova-compute on {SOURCE} to end"
                 assert drain.status() == 3 and stall in drain.output.read_text()
-                server.wait_for_agreement()
                 assert Drain(site, "r01").status() == 0
             assert server.rack() == "r02"
             server.check("r02")
 
             drain.uncordon()
             # Under software emulation, QEMU 7.2's own migration can miss a running guest's writes.
-            server.act("pause")
-            site.wait_for("the pause", lambda: server.details()["status"] == "PAUSED")
+            versions = libvirt_host.virsh(site.lab.host(SOURCE), "version")
+            if must_pause := "QEMU 7.2." in versions:
+                server.act("pause")
+                site.wait_for("the pause", lambda: server.details()["status"] == "PAUSED")
             servers.wait_until_enabled(site)  # a periodic task may have put back an old trait
             server.migrate(SOURCE)
-            server.act("unpause")
+            if must_pause:
+                server.act("unpause")
             server.check("r01")
 
         named = [

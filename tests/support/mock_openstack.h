@@ -48,6 +48,7 @@ class MockOpenStack {
   std::string password = "p\"ss word";
   std::string token = "first";
   int logins = 0;
+  std::string request_id;                     // of the last call
   std::map<std::string, Instance> instances;  // by UUID
   std::map<std::string, nova::ComputeService> services;
   std::map<std::string, int64_t> vcpus;                        // of each host
@@ -95,6 +96,7 @@ class MockOpenStack {
     Json body = Json::parse(request.body(), nullptr, false);
     if (request.target() == "/identity/v3/auth/tokens") return log_in(body["auth"]["identity"]);
     if (request["X-Auth-Token"] != token) return refusal(401, "The token has expired.");
+    request_id = std::string(request["X-OpenStack-Request-ID"]);
     if (words[0] == "placement") return {200, answer_as_placement(words)};
     if (words[0] != "compute") return {404, nullptr};
     if (words[1] == "servers" && words[2] != "detail") return answer_about_server(words, body);

@@ -6,7 +6,7 @@ Control: it lives, and Nova only takes it for dead, before the guest's pause.
 # Slow: it starts a cloud of its own.
 
 from nova_case import Command, launch, main, need, within
-from nova_lab.api import Api, NOVA
+from nova_lab.api import Api, NEUTRON, NOVA
 from moves import held, service_of, strike
 
 
@@ -22,10 +22,16 @@ def case(site, has_trigger):
         need("the deletion", lambda: not server.details())
     within(60, lambda: not server.in_libvirt(), rest=1)
     left = server.in_libvirt()
+    is_unbound = within(30, lambda: "INACTIVE" not in server.bindings().values(), rest=1)
     api.put(NOVA, service, {"forced_down": False})
     restart()
     if left:
         return f"a minute after its deletion, libvirt has {left}"
+    if not is_unbound:
+        return "its port keeps an inactive binding"
+    port = lambda: api.get(NEUTRON, f"/v2.0/ports/{server._port['id']}")["port"]
+    if not within(30, lambda: not port()["device_owner"]):
+        return f"its port keeps the owner {port()['device_owner']}"
     move.end()
     need("its volume to be free", lambda: server.in_cinder() == ("available", []))
 

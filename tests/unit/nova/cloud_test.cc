@@ -40,6 +40,13 @@ TEST_F(NovaClient, LogsInOnceAndAgainWhenItsTokenIsRefused) {
               Fails(Error::kConflict, "Nova answers 409: It is in a task."));
 }
 
+TEST_F(NovaClient, MarksItsRequestsForTheDriver) {
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  Cloud cloud(mock_.settings(scratch_));
+  result_of(cloud.migrate("a", "h2"));
+  EXPECT_THAT(mock_.request_id, testing::MatchesRegex("req-67616e67-7761-8079-8000-[0-9a-f]{12}"));
+}
+
 TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
   mock_.groups.push_back({"many", "anti-affinity", 77});
   Cloud cloud(mock_.settings(scratch_));

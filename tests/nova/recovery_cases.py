@@ -1,0 +1,182 @@
+"""What the driver does once a process or a record has gone. test_driver.py runs these."""
+
+import threading
+from datetime import datetime
+from functools import partial
+from unittest.mock import ANY
+
+import pytest
+from nova import objects
+from small_nova import PATIENCE, SmallNova, Stuck, in_background
+
+
+@pytest.fixture
+def nova(tmp_path, monkeypatch):
+    return SmallNova(tmp_path, monkeypatch.setattr)
+
+
+# ---- An order that waits while nova-compute restarts
+
+
+def restart_while_it_waits(nova, name, task, **arguments):
+    waits = threading.Event()
+
+    def die():
+        waits.set()
+        threading.Event().wait()
+
+    nova.neutron.bindings["there"] = "INACTIVE"
+    nova.start_with_note(nova.migration("running"))
+    nova.gangwayd = {"abort": die}
+    instance = nova.change(task_state=task)
+    in_background(getattr(nova.manager, name), nova.context, instance=instance, **arguments)
+    assert waits.wait(PATIENCE)
+    restart(nova)
+
+
+def restart(nova):
+    nova.make_manager()
+    nova.start()
+    nova.manager._init_instance(nova.context, nova.instance())
+
+
+def end_move(nova, outcome):
+    nova.gangwayd = {"wait": {"state": outcome}}
+    nova.run_spawned()
+
+
+@pytest.mark.parametrize("outcome", ["moved", "stayed"])
+@pytest.mark.parametrize(
+    "name, task, arguments",
+    [
+        ("suspend_instance", "suspending", {}),
+        ("reboot_instance", "rebooting", {"reboot_type": "SOFT"}),
+        ("detach_interface", None, {"port_id": "port"}),
+    ],
+)
+def test_a_waiting_order_is_carried_out_once_after_a_restart(nova, name, task, arguments, outcome):
+    restart_while_it_waits(nova, name, task, **arguments)
+    end_move(nova, outcome)
+    if outcome == "moved":
+        nova.queue.cast.assert_called_once_with(ANY, name, instance=ANY, **arguments)
+    else:
+        restart(nova)
+        end_move(nova, outcome)
+        getattr(nova.own, name).assert_called_once_with(ANY, instance=ANY, **arguments)
+
+
+@pytest.mark.parametrize("since", ["reset", "evacuating", "launched"])
+def test_a_waiting_order_that_was_overtaken_is_dropped(nova, since):
+    restart_while_it_waits(nova, "rebuild_instance", "rebuilding")
+    if since == "evacuating":
+        nova.migration("pre-migrating", kind="evacuation")
+    else:
+        nova.change(**{"task_state": None} if since == "reset" else {"launched_at": datetime.max})
+    nova.gangwayd = {"wait": {"state": "stayed"}}
+    for call in list(nova.spawned):  # the move's own repair waits for an evacuation
+        assert isinstance(in_background(*call).exception(PATIENCE), Stuck | None)
+    nova.own.rebuild_instance.assert_not_called()
+
+
+# ---- A request that outlives its claim
+
+
+@pytest.mark.parametrize("prefix, is_novas", [("67616e67", False), ("00000000", True)])
+def test_gangways_request_never_becomes_novas_own_migration(nova, monkeypatch, prefix, is_novas):
+    monkeypatch.setattr(type(nova.driver).__base__, "live_migration", nova.own.libvirts_migration)
+    nova.start()
+    nova.context.global_request_id = f"req-{prefix}-7761-8079-8000-0123456789ab"
+    migration, instance = nova.migration("running"), nova.change(task_state="migrating")
+    data = objects.LibvirtLiveMigrateData(migration=migration)
+    complete = partial(pytest.fail, source_bdms=objects.BlockDeviceMappingList())
+    nova.driver.live_migration(nova.context, instance, "there", complete, None, False, data)
+    assert nova.own.libvirts_migration.called == is_novas
+    assert is_novas or (nova.status(migration), nova.instance().task_state) == ("failed", None)
+
+
+# ---- A port that outlives its instance
+
+
+def delete_without_a_host(nova):
+    nova.instance().destroy()
+    nova.neutron.bindings = {"": "ACTIVE", "there": "INACTIVE"}
+    nova.neutron.port |= {"device_id": "", "device_owner": ""}
+
+
+@pytest.mark.parametrize("who", ["source", "finisher", "finisher after a crash"])
+def test_a_deleted_instances_port_loses_its_inactive_binding(nova, who):
+    migration = nova.migration("running")
+    nova.start_with_note(migration) if who == "source" else nova.start()
+    delete_without_a_host(nova)
+    if who == "finisher after a crash":
+        nova.neutron.bindings, nova.neutron.port["device_owner"] = {"": "ACTIVE"}, "compute:gangway"
+    end_move(nova, "stayed") if who == "source" else nova.poll(deleted=[nova.uuid])
+    assert (nova.neutron.bindings, nova.neutron.port["device_owner"]) == ({"": "ACTIVE"}, "")
+
+
+def test_a_port_that_another_instance_takes_meanwhile_is_left_alone(nova):
+    def list_and_lose(**filters):
+        found = list_ports(**filters)
+        if found["ports"]:
+            port.port |= {"device_id": "new", "device_owner": "compute:nova", "revision_number": 9}
+        return found
+
+    nova.start_with_note(nova.migration("running"))
+    delete_without_a_host(nova)
+    port = nova.neutron
+    list_ports, port.list_ports = port.list_ports, list_and_lose
+    end_move(nova, "stayed")
+    assert "there" in port.bindings and port.port["device_owner"] == "compute:nova"
+
+
+# ---- A migration whose source and record have both gone
+
+NO_RECORD = {"may_start": {"allowed": True}, "wait": {"state": "unknown"}}
+
+
+def lose_source(nova, status):
+    nova.change(host="there", task_state="migrating")
+    nova.change_service("there", forced_down=True, last_seen_up=datetime(2000, 1, 1))
+    nova.neutron.bindings = {"there": "ACTIVE", "here": "INACTIVE"}
+    nova.gangwayd = dict(NO_RECORD)
+    nova.start()
+    return nova.migration(status, "there", "here")
+
+
+@pytest.mark.parametrize("status", ["running", "error"])
+@pytest.mark.parametrize("home, end", [("here", "completed"), ("there", "error")])
+def test_a_destination_ends_a_migration_that_nobody_else_knows(nova, status, home, end):
+    migration = lose_source(nova, status)
+    nova.domains *= home == "here"
+    nova.poll()
+    assert (nova.status(migration), nova.instance().host) == (end, home)
+    assert (nova.instance().task_state, nova.neutron.bindings) == (None, {home: "ACTIVE"})
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda nova, _: nova.change_service("there", forced_down=False),
+        lambda nova, _: nova.change_service("there", last_seen_up=datetime.utcnow()),
+        lambda nova, _: nova.gangwayd.update(may_start={"allowed": False}),
+        lambda nova, _: nova.gangwayd.pop("may_start"),
+        lambda nova, _: nova.gangwayd.update(wait={"state": "pending"}),
+        lambda nova, _: nova.migration("pre-migrating", "there", "here", "evacuation"),
+        lambda _, migration: (setattr(migration, "memory_total", 1), migration.save()),
+    ],
+    ids="not-forced alive recorded no-ledger fenced evacuating novas-own".split(),
+)
+def test_a_destination_leaves_a_migration_that_another_may_end(nova, change):
+    migration = lose_source(nova, "running")
+    change(nova, migration)
+    nova.poll()
+    assert (nova.status(migration), nova.instance().host) == ("running", "there")
+
+
+def test_a_failed_attempts_destination_leaves_a_guest_that_another_has_moved(nova):
+    lose_source(nova, "error")
+    nova.migration("error", "there", "third")
+    nova.domains, nova.queue.call.return_value = [], True
+    nova.neutron.bindings = {"there": "INACTIVE", "third": "ACTIVE"}
+    nova.poll()
+    assert nova.neutron.bindings["third"] == "ACTIVE"

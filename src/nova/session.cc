@@ -78,7 +78,8 @@ Task<Json> Session::call(Service service, std::string method, std::string path, 
     co_await log_in(token);
     token = token_;
     const HttpClient::Response response = co_await http_.send(endpoints_[service], request);
-    if (response.status != 401 || is_repeat) co_return read_reply(api.name, response);
+    if (response.status != 401 || is_repeat)
+      co_return co_await blocking().run([&] { return read_reply(api.name, response); });
   }
 }
 

@@ -57,6 +57,17 @@ TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
   }
 }
 
+// A parser that compares each key with all earlier ones would need over half an hour.
+TEST_F(NovaClient, ReadsAnObjectWithAMillionKeys) {
+  std::string keys;
+  for (int i = 0; i < 1'000'000; ++i) keys += fmt::format(R"("{:07}":{{}},)", i);
+  Cloud cloud(mock_.settings(scratch_));
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  result_of(cloud.server("a"));  // logs in
+  mock_.rewrite = [keys](auto text) { return "{" + keys + text.substr(1); };
+  EXPECT_EQ(result_of(cloud.server("a"))->host, "h1");
+}
+
 TEST_F(NovaClient, CountsEachCallsBytesOnceForTheCap) {
   Cloud cloud(mock_.settings(scratch_));
   mock_.services["h1"].reason = std::string(100'000, 'x');

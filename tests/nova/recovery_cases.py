@@ -129,6 +129,19 @@ def test_a_port_that_another_instance_takes_meanwhile_is_left_alone(nova):
     assert "there" in port.bindings and port.port["device_owner"] == "compute:nova"
 
 
+@pytest.mark.parametrize("destination, stays", [("there", True), (None, True), ("third", False)])
+def test_a_reused_port_keeps_only_the_bindings_of_its_new_instance(nova, destination, stays):
+    nova.start_with_note(nova.migration("running"))
+    delete_without_a_host(nova)
+    nova.uuid = "5a2c6a52-50a3-4bb7-a7f4-d3f0cf6f8a11"
+    objects.Instance(nova.context, uuid=nova.uuid, host="new", flavor=objects.Flavor()).create()
+    nova.migration("accepted", "new", destination)
+    nova.neutron.port |= {"device_id": nova.uuid, "device_owner": "compute:nova"}
+    nova.neutron.bindings = {"new": "ACTIVE", "there": "INACTIVE"}
+    end_move(nova, "stayed")
+    assert ("there" in nova.neutron.bindings) == stays
+
+
 # ---- A migration whose source and record have both gone
 
 NO_RECORD = {"may_start": {"allowed": True}, "wait": {"state": "unknown"}}

@@ -3,7 +3,7 @@
 import pytest
 
 from verdicts.rules.answers import was_stopped
-from verdicts.rules.domains import may_have_lost_power
+from verdicts.rules.domains import awaits_a_lost_virsh, may_have_lost_power
 from verdicts.rules.lives import (
     domains_boot_only_with_cause,
     reported_pause,
@@ -97,3 +97,22 @@ def test_only_a_struck_source_may_leave_its_pause_untold(struck, paused, known, 
     if stats is not None:
         move.stats = dict(pause_us=stats * 10**6)
     assert reported_pause(story([], faults=[("power-loss", struck)]), move, paused + 2) == reported
+
+
+@pytest.mark.parametrize(
+    "fault, state, moved, excused",
+    [
+        (("power-loss", A), "paused", 10, True),
+        (("power-loss", A), "paused", 50, False),
+        (("power-loss", A), "running", 10, False),
+        (("kill", A), "paused", 10, False),
+        (("power-loss", B), "paused", 10, False),
+    ],
+)
+def test_only_a_virsh_whose_source_was_lost_excuses_a_waiting_qemu(fault, state, moved, excused):
+    s = story([], faults=[fault])
+    s.r["acts"].append(
+        dict(domain="db", verb="migrate", host=A, value=B, ok=False, begin=39, end=41)
+    )
+    s.moves[1] = Bag(guest="db", destination=B, opened=moved, decided=moved + 1)
+    assert awaits_a_lost_virsh(s, "db", B, dict(state=state, persistent=False), 70) == excused

@@ -98,13 +98,13 @@ def leftovers(
     """`virsh migrate` took the domain from a to b, from 1 s to 2 s, and a still defines it."""
     act = dict(domain="d", host="a", verb="migrate", what="place", begin=1, end=2, ok=ok)
     copies = {"a": dict(state=state, persistent=True), "b": dict(state="running", persistent=True)}
-    rest = dict(at=9, vms=[], settled=False, libvirt={"d": dict(copies=copies)})
+    rest = dict(at=9, vms=[], settled=False, libvirt={"d": dict(copies=copies, qemus=[])})
     faults = [dict(do=fault, hosts=[struck], begin=at, end=5)]
     faults += [dict(do="power-loss", hosts=["a"], begin=6, end=7)] * bool(listed_on)
     listed = dict(vms=[dict(name="d", host=listed_on)])
     calls = [dict(op="vms", args={}, begin=5, end=5.1, ok=True, reply=listed)] * bool(listed_on)
     at_home = {"a": dict(state="running", persistent=True)}
-    rests = [dict(rest, at=6, libvirt={"d": dict(copies=at_home)})] * stayed + [rest]
+    rests = [dict(rest, at=6, libvirt={"d": dict(copies=at_home, qemus=[])})] * stayed + [rest]
     facts = dict(acts=[act], rests=rests, domains={"d": {}}, own_faults=faults)
     story = Story(dict(facts, racks={}, calls=calls, lab=[], logs={}))
     for n, (source, destination) in enumerate(moves):

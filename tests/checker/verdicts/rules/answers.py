@@ -183,7 +183,10 @@ def answers_have_their_form(s):
             yield "F3", call.end, f"{call.op} {call.args} was refused: {call.status} {call.reply or call.said}"
         if call.via == "cli" and call.op in ("report", "watch") and call.reply:
             drain = call.reply.get("drain", call.reply)
-            if drain["state"] == "FINISHED" and (call.status == 0) != drain["safe_to_switch_off"]:
+            is_down = any(not each["destination"] for each in drain["lost"])
+            has_stayed = any(each["reason"] for each in drain["definitions"])
+            is_done = drain["safe_to_switch_off"] and not is_down and not has_stayed
+            if drain["state"] == "FINISHED" and (call.status == 0) != is_done:
                 yield "E4", call.end, f"{call.op} exited with {call.status}, and safe is {drain['safe_to_switch_off']}"
     for e in s.r["lab"]:
         if e["event"] == "crashed" and not was_stopped(s, e):

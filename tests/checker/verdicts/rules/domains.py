@@ -38,6 +38,19 @@ def is_left_by_virsh(s, name, host, at):
     )
 
 
+def awaits_a_lost_virsh(s, name, host, copy, at):
+    """Whether that is the QEMU which waits for a `virsh migrate` whose source has lost power. It is
+    libvirt's own, so Gangway must leave it alone."""
+    moves = [m for m in s.moves.values() if (m.guest, m.destination) == (name, host) and m.opened]
+    return (copy["state"], copy["persistent"]) == ("paused", False) and any(
+        (act["domain"], act["verb"], act["value"], act["ok"]) == (name, "migrate", host, False)
+        and act["end"] < at
+        and s.struck(act["begin"], act["end"], [act["host"]], POWER)
+        and not any(act["begin"] < move.decided and move.opened < at for move in moves)
+        for act in s.r["acts"]
+    )
+
+
 def may_have_autostart(s, name, at):
     acts = [a for a in s.r["acts"] if (a["domain"], a["what"]) == (name, "autostart")]
     values = {s.r["domains"][name]["autostart"]}
@@ -84,6 +97,11 @@ def domains_do_as_their_owners_say(s):
         known, since = dict(first), 0
         for rest in s.r["rests"]:
             at, found = rest["at"], rest["libvirt"][name]
+            gone = [h for h, c in found["copies"].items() if awaits_a_lost_virsh(s, name, h, c, at)]
+            found = dict(
+                copies={host: copy for host, copy in found["copies"].items() if host not in gone},
+                qemus=[host for host in found["qemus"] if host not in gone],
+            )
             lately = [a for a in acts if since < a.begin < at]
             idle = [host for host, copy in found["copies"].items() if copy["state"] == "shut off"]
             spare = [host for host in idle if is_left_by_virsh(s, name, host, at)]

@@ -1,7 +1,8 @@
 """setup.md puts the control hosts in racks. Here rack c1 has the coordinator and two hosts
 for guests, behind one uplink, and `rack set-cap c1 80Mbps`. Nobody grants or charges what a
 control host sends and receives. So while a drain into c1 fills its cap, the calls of another
-drain, between two other racks, come on top. And export-image enters c1 at the holder's cap.
+drain, between two other racks, come on top, and so do clients' requests. And export-image enters
+c1 at the holder's cap.
 """
 
 import subprocess
@@ -11,11 +12,20 @@ import tomllib
 from common import lab_up
 from gangway_lab import tables
 from harness import BIN, execute, scenario, vms
+from https import Api, api_addresses
 from steps import STILL, all_live, coordinator, judge
 from uplinks import fullest_second_into, lowest_cap
 
 BITS = 80e6
 STEADY_RESERVE = 8 * (32e3 + 2 * 12e3 + 500e3)  # see docs/cap.md
+
+
+def send_requests(api):
+    """Up to 8 Mbps for two seconds, which is twice the reserve. They are refused."""
+    for _ in range(20):
+        due = time.monotonic() + 0.1
+        api.send("POST /v1/drains", {"reason": "x" * 100_000})
+        time.sleep(max(0, due - time.monotonic()))
 
 
 def case():
@@ -72,15 +82,17 @@ def case():
             time.sleep(2)
             drain("r01-h01", "c1", "--detach"), drain("r01-h02", "c1", "--detach")
             alone = measure(lambda: time.sleep(5))
+            number = int(control["name"].removeprefix("control-")) - 1
+            asked = measure(lambda: send_requests(Api(lab, address=api_addresses(lab)[number])))
             beside = measure(lambda: drain("r03", "r02"))
             drain("r01-h01", "c1"), drain("r01-h02", "c1")
             time.sleep(2)
-            export = measure(
-                lambda: lab.gangway("vm", "export-image", "large-0003", lab.folder / "image")
-            )
+            # An image passes through the control host that is asked for it.
+            words = [*lab.without_relays(number), "vm", "export-image", "large-0003"]
+            export = measure(lambda: subprocess.run([*words, lab.folder / "image"], check=True))
             lab.gangway("vm", "delete", "large-0001", "large-0002")
-            return max(alone, beside, export) > 1, (
-                f"into c1, over its cap: {alone:.3f} alone, {beside:.3f} beside a drain of other racks, {export:.2f} in export-image"
+            return max(alone, asked, beside, export) > 1, (
+                f"into c1, over its cap: {alone:.3f} alone, {asked:.3f} beside requests, {beside:.3f} beside a drain of other racks, {export:.2f} in export-image"
             )
         finally:
             for daemon in daemons:

@@ -174,6 +174,8 @@ void Agent::route(net::Router& router) {
         surveys_.require_signed(request.survey());
         auto reply = co_await survey(guests_.running(), request.survey(), move_host_.full_reads);
         co_await try_await(add_staged_samples(dedup_, request.survey(), reply));
+        for (proto::GuestSurvey& guest : *reply.mutable_guests())
+          guest.set_has_hook(!settings_.hooks.before_move.empty());
         if (const auto free = free_cores_.lately())
           (*reply.mutable_free_cores())[member_.name()] = *free;
         co_return reply;

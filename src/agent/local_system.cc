@@ -1,6 +1,7 @@
 #include "agent/local_system.h"
 
 #include "base/error.h"
+#include "base/shutdown.h"
 
 namespace gangway::agent {
 namespace {
@@ -40,10 +41,7 @@ void describe_system(proto::LastWork::Running& into, const Path& root) {
     into.set_qemus(into.qemus() + 1);
   }
   if (failure) throw Error(Error::kFailed, "listing processes: {}", failure.message());
-  // systemd writes the first when a shutdown is ordered for later, and the second as one begins.
-  for (const char* file : {"run/systemd/shutdown/scheduled", "run/nologin"}) {
-    if (exists(root / file, failure)) into.set_going_down(fmt::format("/{} exists", file));
-  }
+  into.set_going_down(sign_of_shutdown(root));
 }
 
 }  // namespace gangway::agent

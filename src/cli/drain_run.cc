@@ -111,12 +111,17 @@ api::DrainRequest request_for(const DrainOptions& options) {
 }
 
 ReportFile::ReportFile(const std::string& path) : path_(path) {
-  if (*this) file_ = File::open(path, O_WRONLY | O_CREAT, 0644);
+  if (!*this) return;
+  std::error_code open_tells_why;
+  const bool is_new = !exists(std::filesystem::symlink_status(path_, open_tells_why));
+  file_ = File::open(path_, O_WRONLY | O_CREAT, 0644);
+  if (is_new) remove(path_);  // the command may end with no report
 }
 
 void ReportFile::write(const google::protobuf::Message& report) const {
   if (!*this) return;
   const std::string text = print_json(to_json(report), 2) + "\n";
+  if (!exists(path_)) File::open(path_, O_WRONLY | O_CREAT, 0644);  // so that the umask applies
   const auto status = std::filesystem::symlink_status(path_);
   const Path folder = std::filesystem::absolute(path_).parent_path();
   if (is_regular_file(status) && ::access(folder.c_str(), R_OK | W_OK) == 0)

@@ -87,6 +87,10 @@ std::string describe_plan(const api::Plan& plan) {
   if (plan.unsurveyed() > 0) {
     text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
   }
+  if (plan.unasked_hooks() > 0) {
+    text += fmt::format("A before_move hook may yet veto {}. A dry run does not run hooks.\n",
+                        counted(plan.unasked_hooks(), "move"));
+  }
   if (!plan.deadline_obstacle().empty()) {
     text += fmt::format("That misses the deadline of {} at any cap, because {}.\n",
                         seconds(plan.deadline_seconds()), plan.deadline_obstacle());

@@ -51,6 +51,13 @@ bool may_be_one_rack(std::string_view one, std::string_view other) {
 
 }  // namespace
 
+bool is_known_place(const Records& records, const std::string& rack) {
+  const auto is_meant = [&](const auto& each) { return may_be_one_rack(each.first, rack); };
+  if (rack.empty()) return false;
+  return plain_spelling(rack) == kOutside || records.racks().contains(rack) ||
+         std::ranges::any_of(records.racks(), is_meant);
+}
+
 bool is_control_host_in(const Records& records, const Names& racks, const Names& hosts,
                         const std::string& name, const std::string& address) {
   // A member may be given by a DNS name, and its control host by an IP address.

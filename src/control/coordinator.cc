@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include "base/shutdown.h"
 
 #include "control/old_domains.h"
 #include "control/reconciler.h"
@@ -118,6 +119,13 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
                                      co_await catch_up();
                                      co_return proto::Done();
                                    });
+  network.router().on<proto::AskShutdown>(
+      net::Allow::kControl, [this](auto&, net::Call&) -> Task<proto::LastWork::Running> {
+        proto::LastWork::Running system;
+        if (!own_settings_.system_root.empty())
+          system.set_going_down(sign_of_shutdown(own_settings_.system_root));
+        co_return system;
+      });
   election.answers = [this](std::string name) -> Task<bool> {
     const std::string address = value_at(records_.settings.all(), name).record.address();
     net::ConnectionPtr connection;

@@ -21,6 +21,11 @@ LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Ter
   while (records.events.unreadable().contains(event_name(last_event_ + 1))) ++last_event_;
 }
 
+// No cluster logs 100 events a second for long, and such a number still fits event_name().
+void LeaderTerm::skip_lost_events() {
+  last_event_ = std::max<uint64_t>(last_event_, unix_ms() / 10);
+}
+
 Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event, Held held) {
   std::vector<Event> events;
   if (event) events.push_back(std::move(*event));

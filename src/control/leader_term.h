@@ -47,6 +47,8 @@ class LeaderTerm {
   Task<> settle_changes();
   // Waits for the events that are being written. Returns a number up to which none is on its way.
   Task<uint64_t> settle_events(Duration timeout);
+  // Numbers the next events above any that a lost store may have given, so followers see them.
+  void skip_lost_events();
   void announce(Event event);  // on its own, if the store allows
 
   // Starts a task, unless the term is over. It must end soon after that; join() waits for it.

@@ -4,6 +4,7 @@
 #include "control/controllers/outgrown_caps.h"
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
+#include "control/drain/emptied_hosts.h"
 #include "control/drain/report.h"
 #include "control/nova/hooks.h"
 #include "control/requests/accepted_store.h"
@@ -65,6 +66,10 @@ void Reconciler::step(Changes changes) {
   if (gc_.is_due()) tidy_up();
   if (noting_former_hosts_.is_due()) note_former_hosts();
   if (storing_clock_.is_due()) store_clock();
+  if (noting_use_.is_due()) {
+    const auto note = [this]() -> Task<> { co_await try_await(note_used_hosts(cluster)); };
+    cluster.term.start("noting guests on drained hosts", noting_use_.run(1s, note));
+  }
   if (logging_notices_.is_due()) {
     const auto log = [this]() -> Task<> { co_await try_await(log_notices(cluster)); };
     cluster.term.start("logging the hosts' notices", logging_notices_.run(kNoticeInterval, log));

@@ -68,7 +68,7 @@ class Reconciler {
   Time reserves_made_;
   Semaphore one_change_;
   SoleTask publishing_, removing_trials_, gc_;
-  SoleTask pausing_;
+  SoleTask pausing_, noting_use_;
   SoleTask logging_notices_, storing_clock_, noting_former_hosts_;
 };
 

@@ -21,6 +21,7 @@ struct Settings {
   std::string unknown;
   std::string member_address;  // this host's entry of store_members; empty with an external store
   std::optional<nova::CloudSettings> nova;
+  std::string system_root;  // for sign_of_shutdown(); empty if other hosts share this one's system
 };
 
 }  // namespace gangway::control

@@ -95,12 +95,12 @@ Names StoreQuorum::daemons_in(const Places& places) const {
   return found;
 }
 
-// The control hosts that name no rack and are no hosts for guests, and those whose record is
+// The control hosts that name no known rack and are no hosts for guests, and those whose record is
 // another machine's. All may be in any one rack.
 Names StoreQuorum::unplaced_hosts() const {
   Names unplaced;
   for (const auto& [name, control] : records_.settings.all()) {
-    if (control.record.rack().empty()) unplaced.insert(name);
+    if (!is_known_place(records_, control.record.rack())) unplaced.insert(name);
   }
   // A member's control daemon may not have run yet. An operator's own etcd has no such daemons.
   const bool is_own_store = members_.contains(network_.identity().name);
@@ -191,7 +191,10 @@ std::string StoreQuorum::how_to_place(const Names& unplaced) const {
         "new machine, stop that of the old one, and give all the same store.members",
         name, members_.at(name));
   }
-  return "set `rack` in the configuration of " + listed(unplaced);
+  return fmt::format(
+      "set `rack` in the configuration of {} to a name from `gangway rack list`, or to \"{}\" if "
+      "its rack has no host for guests",
+      listed(unplaced), kOutside);
 }
 
 std::string StoreQuorum::why_daemons_are_needed(const Places& own, const Places& drained) const {

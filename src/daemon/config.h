@@ -39,6 +39,9 @@ struct ControlHostConfig {
 };
 
 struct Config {
+  // Empty in a trial on loopback addresses, whose hosts all share one system.
+  std::string system_root() const { return address.starts_with("127.") ? "" : "/"; }
+
   std::string name;
   std::string address;
   Path data_dir;

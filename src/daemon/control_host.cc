@@ -41,6 +41,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   ledger::Election election(ledger, self);
   control::Settings settings = host.coordinator;
   settings.boot_id = config.boot_id;
+  settings.system_root = config.system_root();
   control::Coordinator coordinator(network, ledger, election, std::move(settings));
   api::Service service(coordinator, ledger, election, network);
   control::OwnUplink uplink(network, coordinator.records(), host.api_address, host.members);

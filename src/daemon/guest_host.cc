@@ -64,7 +64,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
        .guests = host.guests,
        .libvirt = host.guests.libvirt_uri.empty() ? nullptr : libvirt::open_host(host.guests),
        .unmanaged_libvirt = host.unmanaged_libvirt,
-       .system_root = config.address.starts_with("127.") ? "" : "/",
+       .system_root = config.system_root(),
        .hooks = host.hooks,
        .nova = host.nova,
        .cpu_limiter = &cpu_limiter(),

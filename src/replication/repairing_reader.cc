@@ -68,6 +68,7 @@ Task<Frame> RepairingReader::read_here(Extent extent) {
 }
 
 Task<Frame> RepairingReader::read(Extent extent) {
+  check_wanted();
   std::optional<Error> unreadable;
   try {
     co_return co_await read_here(extent);

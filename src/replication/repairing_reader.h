@@ -24,7 +24,8 @@ class RepairingReader {
   // a holder whose replica does match, and makes this host's the same. Throws as read() does.
   Task<> replace_wrong_frames();
 
-  std::function<void()> on_read = [] {};  // is called for each frame that it has read
+  std::function<void()> on_read = [] {};       // is called for each frame that it has read
+  std::function<void()> check_wanted = [] {};  // before each frame; it throws to end the work
   // Is tried first for a frame that only another rack has. Optional.
   std::function<Task<std::optional<Frame>>(net::ConnectionPtr holder, proto::GetFrame)> rebuild;
 

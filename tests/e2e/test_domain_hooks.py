@@ -37,6 +37,7 @@ def test_a_hook_can_veto_and_one_that_fails_or_hangs_harms_no_guest(lab):
         hung) sleep 1000;;
     esac"""
     fleet, records = with_hooks(lab, ["free", "hung", "vetoed"], before, timeout="5s")
+    assert "hook may yet veto" in fleet.drain("r01", "--dry-run")
     drain = json.loads(fleet.drain("r01", "--json", status=3))
     reasons = {each["guest"]: each["reason"] for each in drain["refusals"]}
     assert "hook refused: not to r02-h0" in reasons["vetoed"]

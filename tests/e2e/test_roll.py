@@ -68,14 +68,15 @@ def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
     cycle = f"{note(lab, 'ran')} && {power(lab, 'strike')} && {power(lab, 'undo')}"
     words = [*RACKS, "--run", cycle, "--check", note(lab, "checked"), "--reboots"]
 
-    assert "no rack r09" in roll(lab, "r09", *words, status=2)
+    report = lab.folder / "roll.json"
+    assert "no rack r09" in roll(lab, "r09", *words, "--report", report, status=2)
+    assert not report.exists()
     assert "named twice" in roll(lab, "r01", *words, status=2)
     assert "time of day" in roll(lab, *words, "--until", "25:00", status=2)
     assert "is blank" in roll(lab, *RACKS, "--run", " ", status=2)
     assert "About 4 moves" in roll(lab, *words, "--dry-run")
     assert not ask(lab, "rolls", "list")
 
-    report = lab.folder / "roll.json"
     roll(lab, *words, "--until", "1h30m", "--report", report)
     assert noted(lab, "ran") == noted(lab, "checked") == RACKS
     assert json.loads(report.read_text())["moves"]["committed"] == 4

@@ -152,7 +152,8 @@ void add_start_options(CLI::App* command, Options* options) {
   command->footer(
       "The racks and hosts stay cordoned until `gangway uncordon`. Ctrl-C leaves the\n"
       "drain running, and repeating the command attaches to it again.\n\n"
-      "Exit status: 0 drained, 1 error, 2 bad input, 3 some guests left behind.\n\n"
+      "Exit status: 0 safe to switch off, 1 error, 2 bad input, 3 not safe, or a guest\n"
+      "was left behind or is down.\n\n"
       "Examples:\n"
       "  gangway drain r07 r08 --dry-run --deadline 20m\n"
       "  gangway drain r07 r08 --cap 25Gbps --report drain.json");

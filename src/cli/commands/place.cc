@@ -165,9 +165,9 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command->footer(
       "Its emulated guests are then started elsewhere, and a domain that was arriving there "
       "returns\n"
-      "to its source, shut off. Its other domains stay down. If the host is only cut off, guests "
-      "can\n"
-      "run in two places: look at its power, not at its network.\n\n"
+      "to its source, shut off, if every other libvirt host answers. Its other domains stay down.\n"
+      "If the host is only cut off, guests can run in two places: look at its power, not at its\n"
+      "network.\n\n"
       "A fencing script runs this after it has cut the power, and before it restores it. It asks\n"
       "nothing, is safe to repeat, and exits with 0 once that boot of the host counts as ended.");
   command = add(host, "forget", "Forget a host that has left for good", forget_host);

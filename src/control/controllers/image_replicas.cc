@@ -57,6 +57,9 @@ void ImageReplicas::step(const Changes& changes, const std::vector<const std::st
       }
     }
   }
+  if (changes.places) {
+    for (const auto& [name, copies] : copying_) queue_.add(name);
+  }
   queue_.step();
 
   released_.insert(changes.released.begin(), changes.released.end());
@@ -94,6 +97,22 @@ bool ImageReplicas::is_leaving(const proto::GuestRecord& guest, const std::strin
   }
   const auto* drain = cluster_.records.drain_of(replica);
   return drain != nullptr && !cluster_.records.covers(*drain, guest.owner());
+}
+
+// Whether a cordon keeps a new replica from the host.
+bool ImageReplicas::is_closed_to(const proto::GuestRecord& guest, const std::string& host) const {
+  const Records& records = cluster_.records;
+  return records.cordoned(host) &&
+         (records.rack_of(guest.owner()) != records.rack_of(host) ||
+          !records.cordoned(guest.owner()) || records.may_be_switched_off(host));
+}
+
+// A cordon also ends an earlier order, unless the host may have frames that no other can give.
+bool ImageReplicas::is_withdrawn(const proto::GuestRecord& guest, const std::string& wanted) const {
+  const proto::Image& image = guest.image();
+  return is_closed_to(guest, wanted) && !guest.has_uncommitted() &&
+         !has(image.repairing(), wanted) &&
+         std::ranges::any_of(image.hosts(), [&](auto& host) { return is_sound(host); });
 }
 
 bool ImageReplicas::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
@@ -232,6 +251,7 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
   replicas.assign(image.hosts().begin(), image.hosts().end());
   size_t good = std::ranges::count_if(replicas, [&](auto& host) { return can_keep(guest, host); });
   for (const auto& host : image.wanted()) {
+    if (is_withdrawn(guest, host)) continue;
     const bool is_good = can_keep(guest, host) && cluster_.has_disk_for(guest.definition(), host);
     // Even one that is of no use now may have been a holder, and may be able to read again later.
     if (!is_leaving(guest, host) || is_unsaved(guest)) replicas.push_back(host);
@@ -280,7 +300,7 @@ void ImageReplicas::bring_home(const proto::GuestRecord& guest,
   if (std::ranges::none_of(replicas, [&](auto& host) { return is_off_rack(guest, host); })) return;
   const auto& wanted = guest.image().wanted();
   const auto under_way = std::ranges::find_if(wanted, [&](const std::string& host) {
-    return !is_off_rack(guest, host) && can_keep(guest, host) &&
+    return !is_off_rack(guest, host) && can_keep(guest, host) && !is_withdrawn(guest, host) &&
            cluster_.has_disk_for(guest.definition(), host);
   });
   std::string host =
@@ -321,8 +341,7 @@ std::string ImageReplicas::choose_in(const std::string& rack, const proto::Guest
   const auto suits = [&](const std::string& host) {
     return cluster_.racks.live(host) && !has(replicas, host) &&
            cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
-           (!records.cordoned(host) || (owner_is_there && records.cordoned(guest.owner()) &&
-                                        !records.may_be_switched_off(host)));
+           !is_closed_to(guest, host);
   };
   if (owner_is_there && suits(guest.owner())) return guest.owner();
   const Names& hosts = records.hosts_in(rack);

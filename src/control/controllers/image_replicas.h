@@ -42,6 +42,8 @@ class ImageReplicas {
   bool is_sound(const std::string& host) const;
   bool is_silent(const std::string& host) const;
   bool is_leaving(const proto::GuestRecord& guest, const std::string& replica) const;
+  bool is_closed_to(const proto::GuestRecord& guest, const std::string& host) const;
+  bool is_withdrawn(const proto::GuestRecord& guest, const std::string& wanted) const;
   bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
   const std::string& home_of(const proto::GuestRecord& guest) const;
   bool is_off_rack(const proto::GuestRecord& guest, const std::string& host) const;

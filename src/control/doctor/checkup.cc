@@ -2,6 +2,7 @@
 
 #include <ranges>
 #include "control/doctor/group_rules.h"
+#include "control/drain/emptied_hosts.h"
 #include "control/inventory/hidden_domains.h"
 
 #include "control/nova/hooks.h"
@@ -182,8 +183,8 @@ class Checkup {
                      "Upgrade gangwayd there, and restart it.");
     }
     const bool is_asked_about = places_.contains(host) || places_.contains(records_.rack_of(host));
-    if (records_.may_be_switched_off(host) && !may_hide_domains(cluster_, host) &&
-        !is_asked_about) {
+    if (records_.may_be_switched_off(host) &&
+        (!may_hide_domains(cluster_, host) || seen_empty_.contains(host)) && !is_asked_about) {
       return warning("host", "it does not answer, but it is cordoned and has no guest",
                      "Switch it on and uncordon it when its maintenance is over.");
     }
@@ -225,6 +226,7 @@ class Checkup {
   Coordinator& coordinator_;
   ClusterView& cluster_;
   const Records& records_ = cluster_.records;
+  const Names seen_empty_ = hosts_last_seen_empty(records_);
   Names places_;
   Semaphore dry_runs_{kDryRunsAtOnce};
   std::map<std::tuple<bool, std::string, std::string>, Merged> findings_;

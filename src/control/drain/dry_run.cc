@@ -349,6 +349,10 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     definitions = co_await foresee_definitions(cluster, drain, running, began + kWaitForAnswers);
   for (auto& step : plan.steps) {
     if (step.cannot_move) stuck.insert(step.move.guest());
+    const proto::GuestRecord* guest = cluster.records.guest(step.move.guest());
+    if (guest != nullptr && guest->definition().has_libvirt() && step.move.refused().empty() &&
+        survey.pause(step.move.guest()).has_hook())
+      plan.totals.set_unasked_hooks(plan.totals.unasked_hooks() + 1);
     *plan.totals.add_moves() = std::move(step.move);
   }
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());

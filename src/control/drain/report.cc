@@ -200,6 +200,7 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   }
   add_pauses(cluster.records, progress);
   judge_deadline(progress);
+  *progress.mutable_left_inactive() = progress.inactive_domains();
   const auto inactive = inactive_domains(
       cluster, drain, {progress.inactive_domains().begin(), progress.inactive_domains().end()});
   progress.mutable_inactive_domains()->Assign(inactive.begin(), inactive.end());
@@ -227,6 +228,8 @@ api::Report make_report(const Records& records, api::Drain progress) {
   for (const auto& name : records.moves_of(progress.id())) {
     proto::MoveRecord& move = *report.add_moves() = *records.ledger.moves.find(name);
     move.set_known_pause_us(pause_us_of(move));
+    if (move.outcome() == proto::MoveRecord::COMMITTED)
+      move.set_abort_cause(proto::MoveRecord::NOT_ABORTED);
   }
   std::sort(
       report.mutable_moves()->pointer_begin(), report.mutable_moves()->pointer_end(),

@@ -1,6 +1,7 @@
 #include "control/drain/safety.h"
 
 #include "control/controllers/domain_troubles.h"
+#include "control/drain/emptied_hosts.h"
 #include "control/requests/accepted_store.h"
 #include "control/roll_call.h"
 #include "ledger/rules/staging.h"
@@ -76,18 +77,6 @@ std::string why_definitions_matter(const Records& records, const proto::DrainRec
 }
 
 }  // namespace
-
-std::map<std::string, etcd::Revision> last_emptied(const Records& records) {
-  std::map<std::string, etcd::Revision> emptied;
-  for (const auto& [id, stored] : records.ledger.drains.all()) {
-    api::Drain summary;
-    if (!summary.ParseFromString(stored.record.summary()) || !summary.safe_to_switch_off())
-      continue;
-    for (const std::string& host : records.hosts_in(stored.record))
-      emptied[host] = std::max(emptied[host], stored.revision);
-  }
-  return emptied;
-}
 
 Task<SafetyEvidence> ask_libvirts(ClusterView& cluster, Names hosts) {
   SafetyEvidence evidence;

@@ -46,7 +46,4 @@ std::string why_silence_matters(const ClusterView& cluster, const std::string& h
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain,
                             const Names& stopping = {});
 
-// By host: the revision at which the last drain that left it empty has ended.
-std::map<std::string, etcd::Revision> last_emptied(const Records& records);
-
 }  // namespace gangway::control

@@ -169,6 +169,7 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
   const Names witnesses = ledger::witnesses_of_loss(ledger_);
   const bool is_loss = is_after_loss(cluster);
   if (is_loss) {
+    cluster.term.skip_lost_events();
     co_await cancel_rolls(coordinator_, actor);  // first, since they start drains
     co_await cancel_drains_and_stagings(cluster, actor);
   }

@@ -1,6 +1,7 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
+#include "control/drain/emptied_hosts.h"
 #include "control/inventory/hidden_domains.h"
 #include "control/requests/accepted_store.h"
 #include "control/requests/cordons.h"
@@ -43,7 +44,8 @@ std::string describe(const proto::GroupRecord& group) {
                          : "");
 }
 
-void add_rack(const ClusterView& cluster, const std::string& name, api::Status& status) {
+void add_rack(const ClusterView& cluster, const std::string& name, const Names& seen_empty,
+              api::Status& status) {
   const Records& records = cluster.records;
   api::RackStatus& rack = *status.add_racks();
   rack.set_name(name);
@@ -62,7 +64,8 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_slow(cluster.racks.slow_resource(host_name));
     host.set_cordoned(records.cordoned(host_name));
     host.set_guests(records.load(host_name).guests);
-    host.set_guests_unknown(may_hide_domains(cluster, host_name));
+    host.set_guests_unknown(may_hide_domains(cluster, host_name) &&
+                            !seen_empty.contains(host_name));
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);
@@ -292,7 +295,9 @@ Task<api::Status> ClusterApi::status() {
   for (const std::string& key : ledger_.cache.unreadable_keys()) status.add_unreadable_records(key);
   for (const std::string& text : coordinator_.differing_settings())
     status.add_differing_settings(text);
-  for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
+  const Names seen_empty = hosts_last_seen_empty(records_);
+  for (const auto& [rack, hosts] : records_.racks())
+    add_rack(reconciler->cluster, rack, seen_empty, status);
   for (const auto& [state, guests] : count_states(reconciler->cluster))
     (*status.mutable_guests())[state] = guests;
   for (const auto& [guest, hosts] : reconciler->cluster.inventory.doubled())

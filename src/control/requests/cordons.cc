@@ -1,5 +1,6 @@
 #include "control/requests/cordons.h"
 
+#include "control/drain/emptied_hosts.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
 
@@ -15,10 +16,47 @@ void check_not_draining(const Records& records, const std::string& place) {
   }
 }
 
+// Adds the end of the present cordon, and keeps only those ends that a drain's return may ask for.
+void note_reopening(const Records& records, const std::string& place, proto::PlaceRecord& record) {
+  record.add_reopened_after(records.ledger.cache.revision());
+  std::set<int64_t> kept;
+  for (const auto& [id, drain] : records.ledger.drains.all()) {
+    const auto end = reopening_after(record, drain.record);
+    if (end && has(drain.record.places(), place)) kept.insert(*end);
+  }
+  record.mutable_reopened_after()->Assign(kept.begin(), kept.end());
+}
+
 }  // namespace
 
+std::optional<int64_t> reopening_after(const proto::PlaceRecord& place,
+                                       const proto::DrainRecord& drain) {
+  const auto end = std::ranges::upper_bound(place.reopened_after(), drain.started_after());
+  return end == place.reopened_after().end() ? std::nullopt : std::optional(*end);
+}
+
+void check_may_move_definitions(const Records& records, const proto::DrainRecord& drain,
+                                const std::string& holder) {
+  if (!drain.moves_definitions()) return;
+  const Names drained = drained_hosts(records);
+  for (const std::string& host : records.hosts_in(drain)) {
+    const std::string why = why_going_down(records, records.rack_of(host));
+    if (!why.empty()) throw Error(Error::kConflict, "{}", why);
+    if (!drained.contains(host)) continue;
+    for (const std::string& place : {host, records.rack_of(host)}) {
+      const auto others = ledger::other_holders(records.place(place), holder);
+      if (others.empty()) continue;
+      throw Error(Error::kConflict,
+                  "no definition can be moved from {0}, since {1} may be switching it off; they "
+                  "can give this command, or first run `gangway uncordon {0}`",
+                  place, fmt::join(others, " and "));
+    }
+  }
+}
+
 void stage_place(const Records& records, etcd::Transaction& to, const std::string& place,
-                 const proto::PlaceRecord& record) {
+                 proto::PlaceRecord record) {
+  if (records.place(place).cordoned() && !record.cordoned()) note_reopening(records, place, record);
   records.ledger.places.put(to, place, records.ledger.places.revision(place), record);
 }
 

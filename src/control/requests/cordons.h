@@ -7,9 +7,19 @@
 namespace gangway::control {
 
 void stage_place(const Records& records, etcd::Transaction& to, const std::string& place,
-                 const proto::PlaceRecord& record);
+                 proto::PlaceRecord record);
 void stage_cordon(const Records& records, etcd::Transaction& to, const std::string& place,
                   const std::string& holder);
+
+// The store's revision as the cordon ended under which this drain emptied the place, if that is
+// stored.
+std::optional<int64_t> reopening_after(const proto::PlaceRecord& place,
+                                       const proto::DrainRecord& drain);
+
+// Throws Error::kConflict if a new drain would move definitions from a host that somebody else may
+// have been told is safe to switch off.
+void check_may_move_definitions(const Records& records, const proto::DrainRecord& drain,
+                                const std::string& holder);
 
 // One request to lift the cordons of some racks and hosts. Make it before the request waits for
 // anything: it lifts only the cordons that it sees then.

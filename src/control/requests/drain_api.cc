@@ -207,6 +207,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
     const auto* same = same_drain(records_, drain);
     if (same != nullptr) check_may_join(*same, request);
     if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
+    if (same == nullptr) check_may_move_definitions(records_, drain, holder);
     // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
       if (holder == ledger::kRoll) {
@@ -281,6 +282,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view
     gang.set_secret(drain.gang().secret());
     *drain.mutable_gang() = std::move(gang);
   } else {
+    check_may_move_definitions(records_, drain, std::string(holder));
     adopt_staging(records_, drain);
   }
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");

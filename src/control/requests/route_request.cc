@@ -1,5 +1,6 @@
 #include "control/requests/route_request.h"
 
+#include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/guest_state.h"
 #include "control/roll/going_down.h"
@@ -43,8 +44,11 @@ constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
 // A revision by which the cordon had ended under which this drain emptied the place.
 int64_t cordon_ended(const Records& records, const std::string& place, const DrainRecord& drain) {
   const proto::PlaceRecord& record = records.place(place);
-  if (record.cordoned_after() > drain.started_after()) return record.cordoned_after();
-  return record.cordoned() ? kNever : records.ledger.places.revision(place);
+  const int64_t end = reopening_after(record, drain).value_or(kNever);
+  // Protocol 7 stored no end, but the record's later changes are bounds for it.
+  if (record.cordoned_after() > drain.started_after())
+    return std::min(end, record.cordoned_after());
+  return record.cordoned() ? end : std::min(end, records.ledger.places.revision(place));
 }
 
 // The drains of a roll that has yet to finish this rack. They outlast an uncordon.

@@ -15,6 +15,12 @@ Names reboots_due(const Records& records, const api::Roll& roll, const api::Roll
   return {due.begin(), due.end()};
 }
 
+Names unheard_hosts(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack) {
+  const auto hosts =
+      ledger::unheard_hosts(roll, rack, std::bind_front(boot_of, std::cref(records)));
+  return {hosts.begin(), hosts.end()};
+}
+
 Names racks_going_down(const Records& records, const api::Roll& roll) {
   Names racks;
   for (const api::Roll::Rack& rack : roll.racks()) {

@@ -10,6 +10,7 @@ inline bool is_open(const api::Roll& roll) { return roll.state() <= api::Roll::S
 // The registered boot id of a host or a control host. Empty if it has been forgotten.
 std::string boot_of(const Records& records, const std::string& host);
 Names reboots_due(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack);
+Names unheard_hosts(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack);
 
 Names racks_going_down(const Records& records, const api::Roll& roll);
 Names racks_going_down(const Records& records);

@@ -6,6 +6,8 @@
 namespace gangway::control {
 namespace {
 
+constexpr Duration kTimeout = 5s;  // a control host that misses it is asked again
+
 // "r1-h02 (like 3 more) does not answer", or an empty text if no host fails.
 std::string name_failing(const Names& hosts, std::string_view what, const auto& fails) {
   const auto count = std::ranges::count_if(hosts, fails);
@@ -20,6 +22,28 @@ Names noted_hosts(const Records& records, const api::Roll::Rack& rack) {
     if (records.ledger.hosts.find(boot.host()) != nullptr) hosts.insert(boot.host());
   }
   return hosts;
+}
+
+// Adds the answers of the noted control hosts that are no hosts for guests.
+Task<> ask_control_hosts(ClusterView& cluster, const api::Roll::Rack& rack, RollCall& call) {
+  std::vector<std::string> names;
+  for (const api::Roll::Boot& boot : rack.boots()) {
+    if (cluster.ledger.hosts.find(boot.host()) == nullptr &&
+        cluster.records.settings.all().contains(boot.host()))
+      names.push_back(boot.host());
+  }
+  co_await for_each_index(names.size(), names.size(), [&](size_t i) -> Task<> {
+    const std::string address = value_at(cluster.records.settings.all(), names[i]).record.address();
+    net::ConnectionPtr connection;
+    if (co_await try_await(cluster.network.dial(names[i], address, kTimeout), connection))
+      co_return;
+    const proto::AskShutdown question;
+    proto::LastWork::Running system;
+    const auto error =
+        co_await try_await(connection->call<proto::LastWork::Running>(question, kTimeout), system);
+    connection->close("it has been asked");
+    if (!error) call.systems[names[i]] = system;
+  });
 }
 
 }  // namespace
@@ -50,7 +74,9 @@ Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
   for (const api::Roll::Boot& boot : rack.boots())
     present[boot.host()] = boot_of(cluster.records, boot.host());
   RollCall call = co_await call_roll(cluster, noted_hosts(cluster.records, rack));
+  co_await ask_control_hosts(cluster, rack, call);
   for (api::Roll::Boot& boot : *rack.mutable_boots()) {
+    call.systems.contains(boot.host()) ? boot.clear_is_silent() : boot.set_is_silent(true);
     const std::string sign = value_at(call.systems, boot.host()).going_down();
     if (!sign.empty()) boot.set_must_end(true);
     // The other sign, /run/nologin, is also that of a host that is still booting.
@@ -59,13 +85,17 @@ Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
   co_return call;
 }
 
-Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack& rack,
-                                         Names in_old_boot) {
+Task<std::string> why_hosts_are_not_back(ClusterView& cluster, const api::Roll& roll,
+                                         api::Roll::Rack& rack) {
+  const Names in_old_boot = reboots_due(cluster.records, roll, rack);
   const Names hosts = noted_hosts(cluster.records, rack);
   const RollCall call = co_await note_shutdowns(cluster, rack);
   std::string why = name_failing(hosts, "does not answer",
                                  [&](auto& host) { return !call.running.contains(host); });
-  if (why.empty()) why = name_failing(in_old_boot, "has not rebooted", [](auto&) { return true; });
+  const auto each = [](const std::string&) { return true; };
+  if (why.empty()) why = name_failing(in_old_boot, "has not rebooted", each);
+  if (why.empty())
+    why = name_failing(unheard_hosts(cluster.records, roll, rack), "does not answer", each);
   for (const auto& [host, system] : call.systems) {
     if (why.empty() && !system.going_down().empty())
       why = fmt::format("{} is about to go down, or still booting ({})", host,

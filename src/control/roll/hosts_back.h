@@ -12,11 +12,12 @@ namespace gangway::control {
 void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Rack& rack);
 
 // Asks those hosts whether a shutdown has been ordered, and notes that their boots must then end.
+// It also notes who has not answered.
 Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack);
 
 // Asks each of those hosts and its libvirt now, since one that has just lost power counts as live
 // for some seconds. It notes their shutdowns too. Returns an empty text if all are back.
-Task<std::string> why_hosts_are_not_back(ClusterView& cluster, api::Roll::Rack& rack,
-                                         Names in_old_boot);
+Task<std::string> why_hosts_are_not_back(ClusterView& cluster, const api::Roll& roll,
+                                         api::Roll::Rack& rack);
 
 }  // namespace gangway::control

@@ -149,13 +149,15 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   if (!is_check && outcome.step() != Rack::RUNNING)
     throw Error(Error::kInvalid, "only the steps RUNNING and CHECKING have outcomes");
   if (rack.step() != outcome.step() || !rack.failure().empty()) co_return;  // a repeat
-  if (!is_check) co_await note_shutdowns(cluster_, rack);
+  co_await note_shutdowns(cluster_, rack);
   if (!outcome.failure().empty()) {
     count_work(rack);
     const std::string reason =
         fmt::format("its {} {}", is_check ? "check" : "command", excerpt(outcome.failure()));
     co_return co_await stop(rack, is_check ? Roll::CHECK : Roll::COMMAND, reason);
   }
+  if (const Names due = reboots_due(cluster_.records, roll_, rack); is_check && !due.empty())
+    co_return co_await stop(rack, Roll::HOSTS, *due.begin() + " is about to go down");
   co_await enter(rack, is_check ? Rack::RETURNING : Rack::BOOTING,
                  is_check ? "" : "its command has succeeded");
 }
@@ -293,9 +295,8 @@ Task<> Roller::allow_command(Rack& rack) {
 
 Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
-  const Names due = reboots_due(cluster_.records, roll_, rack);
   const std::string before = rack.SerializeAsString();
-  const std::string why = co_await why_hosts_are_not_back(cluster_, rack, due);
+  const std::string why = co_await why_hosts_are_not_back(cluster_, roll_, rack);
   if (rack.SerializeAsString() != before) co_await save("", "");
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
   co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);

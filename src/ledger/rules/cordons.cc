@@ -21,6 +21,21 @@ void set_holders(proto::PlaceRecord& place, const std::set<std::string>& holders
   place.set_cordoned(!holders.empty());
 }
 
+std::set<std::string> in_old_boot(const api::Roll& roll, const api::Roll::Rack& rack,
+                                  const BootOf& boot_of,
+                                  const std::function<bool(const api::Roll::Boot&)>& is_meant) {
+  const auto is_exempt = [&](const std::string& place) {
+    return std::ranges::count(roll.request().no_reboot(), place) > 0;
+  };
+  std::set<std::string> hosts;
+  for (const api::Roll::Boot& boot : rack.boots()) {
+    if (is_meant(boot) && boot_of(boot.host()) == boot.id() && !is_exempt(rack.name()) &&
+        !is_exempt(boot.host()))
+      hosts.insert(boot.host());
+  }
+  return hosts;
+}
+
 }  // namespace
 
 proto::PlaceRecord take_cordon(proto::PlaceRecord place, const std::string& holder,
@@ -38,6 +53,15 @@ proto::PlaceRecord retake_cordon_for_roll(proto::PlaceRecord place, int64_t revi
   return take_cordon(std::move(place), kRoll, revision);
 }
 
+std::set<std::string> other_holders(const proto::PlaceRecord& place, const std::string& holder) {
+  if (place.holders().empty()) return {};
+  std::set<std::string> holders = holders_of(place);
+  holders.erase(holder);
+  holders.erase(kRoll);
+  if (holder != kRoll) holders.erase(kUnnamed);
+  return holders;
+}
+
 proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord place,
                                   const Release& release) {
   if (!release.going_down.empty()) throw Error(Error::kConflict, "{}", release.going_down);
@@ -47,12 +71,8 @@ proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord pl
                 "cordoned; see `gangway events`",
                 name);
   }
-  std::set<std::string> holders = holders_of(place);
-  if (release.is_forced || place.holders().empty()) holders.clear();
-  holders.erase(release.holder);
-  holders.erase(kRoll);
-  if (release.holder != kRoll) holders.erase(kUnnamed);
-  set_holders(place, holders);
+  set_holders(place, other_holders(place, release.holder));
+  if (release.is_forced) set_holders(place, {});
   if (release.must_open && place.cordoned())
     throw Error(Error::kConflict, "{}", describe_holders(name, place));
   return place;
@@ -67,16 +87,12 @@ std::string describe_holders(const std::string& name, const proto::PlaceRecord& 
 
 std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
                                   const BootOf& boot_of) {
-  const auto is_exempt = [&](const std::string& place) {
-    return std::ranges::count(roll.request().no_reboot(), place) > 0;
-  };
-  std::set<std::string> hosts;
-  for (const api::Roll::Boot& boot : rack.boots()) {
-    if (must_end(roll, boot) && boot_of(boot.host()) == boot.id() && !is_exempt(rack.name()) &&
-        !is_exempt(boot.host()))
-      hosts.insert(boot.host());
-  }
-  return hosts;
+  return in_old_boot(roll, rack, boot_of, std::bind_front(must_end, std::cref(roll)));
+}
+
+std::set<std::string> unheard_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
+                                    const BootOf& boot_of) {
+  return in_old_boot(roll, rack, boot_of, &api::Roll::Boot::is_silent);
 }
 
 }  // namespace gangway::ledger

@@ -26,6 +26,9 @@ proto::PlaceRecord take_cordon(proto::PlaceRecord place, const std::string& hold
 // For a rack that the roll has cordoned before. A cordon without holders is then its own.
 proto::PlaceRecord retake_cordon_for_roll(proto::PlaceRecord place, int64_t revision);
 
+// The administrators, other than this one, who may have been told that the place is safe.
+std::set<std::string> other_holders(const proto::PlaceRecord& place, const std::string& holder);
+
 struct Release {
   std::string holder;
   uint64_t takings = 0;    // the place's, when the request arrived
@@ -51,10 +54,15 @@ using BootOf = std::function<std::string(const std::string&)>;  // a host's regi
 // not matter how that command has ended, or what the roll has done since.
 std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
                                   const BootOf& boot_of);
-// Whether the command may be running, or a reboot is due. Neither ends with the roll.
+// The hosts that could not be asked whether the command has ordered their shutdown, and that have
+// yet to show a new boot.
+std::set<std::string> unheard_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
+                                    const BootOf& boot_of);
+// Whether the command may be running, or a reboot may be due. Neither ends with the roll.
 inline bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
                               const BootOf& boot_of) {
-  return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty();
+  return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty() ||
+         !unheard_hosts(roll, rack, boot_of).empty();
 }
 
 }  // namespace gangway::ledger

@@ -1,10 +1,6 @@
 """A drain ends, and names a domain that is shut off. That domain is undefined. The drain then no longer
 says that it left one behind. Control: the domain stays defined."""
 
-# Open: one list serves as a drain's record and as part of the fresh answer "safe".
-
-# Breaks: E11
-
 from fleet_lab import WITH_TRIGGER, judge, site
 
 from domains import xml
@@ -18,7 +14,9 @@ def case():
         assert before == ["standby on r01-h01"]
         if WITH_TRIGGER:
             standby.undefine()
-        after = fleet.ask("drains", "watch")["inactive_domains"]
+        drain = fleet.ask("drains", "watch")
+        assert drain["inactive_domains"] == ([] if WITH_TRIGGER else before)
+        after = drain.get("left_inactive")
         return after != before, f"the finished drain listed {before}, and then {after}"
 
 

@@ -1,10 +1,6 @@
 """As in return_omits_a_guest_for_an_old_drains_sake.py, but the guest's old home r02 is cordoned again
 before the return. That hides when its old cordon ended. Control: r02 is not cordoned again."""
 
-# Open: the store keeps only a place's latest cordon, so an old home can count as the present one.
-
-# Breaks: E4
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

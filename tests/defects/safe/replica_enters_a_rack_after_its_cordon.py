@@ -1,9 +1,7 @@
 """A replica is ordered into another rack, and its copy takes 10 s under the cap. That rack is cordoned
 meanwhile, and gets the replica all the same. Control: it is cordoned before the order."""
 
-# Open: a cordon withdraws no order for a replica.
-
-# Breaks: J12
+# Slow: its set-up races a copy that takes 10 s.
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -77,6 +77,18 @@ TEST_F(AcceptedStoreTest, AMarkOfAnEarlierLossDoesNotEndTheWait) {
   });
 }
 
+TEST_F(AcceptedStoreTest, AFollowerOfTheLostStoresEventsGetsTheNewOnes) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    co_await dispute("r9-h01", mark_at(9000));
+    co_await accept();
+    api::ListEvents follow;
+    follow.set_after(8000);
+    const api::EventList list = cluster_api().list_events(follow);
+    EXPECT_EQ(std::ranges::count(list.events(), "accept-store", &proto::EventRecord::kind), 1);
+  });
+}
+
 TEST_F(AcceptedStoreTest, ASecondLossDoesNotEndTheWaitOfTheFirst) {
   test([&]() -> Task<> {
     co_await add_hosts();

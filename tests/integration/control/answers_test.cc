@@ -379,5 +379,13 @@ TEST_F(AnswersTest, AHostWithAnUnreadableRecordIsNotAskedForAnImage) {
   });
 }
 
+TEST_F(AnswersTest, AReportBlamesNoFaultForACommittedMove) {
+  test([&]() -> Task<> {
+    const api::Drain ended = co_await drain("r1-h01");
+    const api::Report report = drain_api().report(ended.id());
+    EXPECT_EQ(report.moves().rbegin()->abort_cause(), proto::MoveRecord::NOT_ABORTED);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -11,6 +11,8 @@ using testing::HasSubstr;
 // Plays `gangway roll`, whose commands and checks all succeed.
 class RollTest : public CoordinatorTest {
  protected:
+  explicit RollTest(int store_members = 1) : CoordinatorTest(store_members) {}
+
   RollApi rolls() { return RollApi(coordinator()); }
 
   Task<> start_client(std::vector<std::string> racks) {
@@ -267,6 +269,60 @@ TEST_P(LateShutdownTest, ItHoldsItsRackOnceTheRollHasSeenIt) {
     co_await racks_->reboot("r1-h01");
     co_await advance_to_the_end();
     EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+TEST_F(RollTest, AHostThatIsSilentAfterTheCommandHoldsItsRackUntilItAnswers) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    co_await go_away("r3-h02");
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "r3-h02 does not answer");
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+    racks_->set_away("r3-h02", false);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+TEST_F(RollTest, AShutdownThatIsScheduledDuringTheCheckHoldsItsRack) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (roll_.racks(0).step() != Roll::Rack::CHECKING) co_await advance();
+    racks_->going_down.insert("r3-h02");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.stopped_because(), "r3: r3-h02 is about to go down");
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+  });
+}
+
+class SecondControlHostTest : public RollTest {
+ protected:
+  SecondControlHostTest() : RollTest(3) {}
+};
+
+TEST_F(SecondControlHostTest, ItsScheduledShutdownHoldsItsRack) {
+  test([&]() -> Task<> {
+    const Settings settings{.system_root = store_.disk(1) / "system"};
+    create_directories(Path(settings.system_root) / "run/systemd/shutdown/scheduled");
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));
+    control.set_rack("r3");
+    control.set_boot_id("old");
+    auto& network =
+        StoreCluster::forever<net::Network>(store_.credentials(1), control.address(), kTimeout);
+    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(1));
+    auto& election = StoreCluster::forever<ledger::Election>(ledger, proto::CoordinatorRecord());
+    StoreCluster::forever<Coordinator>(network, ledger, election, settings);
+    network.listen();
+    co_await store_.put(coordinator().records().settings.key("c1"), control.SerializeAsString());
+    co_await start_client(std::vector(1, all_[2]));
+    for (; roll_.state() == Roll::RUNNING; co_await sleep(10ms)) {
+      co_await advance();
+      if (roll_.racks(0).waiting_for() == "c1 has not rebooted") break;
+    }
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
   });
 }
 

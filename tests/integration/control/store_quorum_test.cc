@@ -186,7 +186,7 @@ TEST_F(StoreQuorumTest, AMemberWhoseRecordIsAnotherMachinesMayBeInAnyRack) {
     const auto put_record_of = [&](std::string member_address) -> Task<> {
       proto::ControlSettings control;
       control.set_address(store_.address(21001));
-      control.set_rack("elsewhere");
+      control.set_rack("outside");
       control.set_member_address(member_address);
       co_await store_.put(coordinator().records().settings.key("c2"), control.SerializeAsString());
       co_await coordinator().catch_up();
@@ -211,10 +211,20 @@ TEST_F(StoreQuorumTest, TheLastControlDaemonMayBeInAnyRackIfItNamesNone) {
 TEST_F(StoreQuorumTest, TheRackOfTheLastControlDaemonThatAnswersIsNeeded) {
   settings_.rack = "r3";
   test([&]() -> Task<> {
-    co_await put_control_host("c1", "elsewhere");
-    co_await put_control_host("c2", "elsewhere");
+    co_await put_control_host("c1", "outside");
+    co_await put_control_host("c2", "outside");
     co_await eventually([&] { return coordinator().records().settings.all().size() == 3; });
     co_await expect_refusal("r3");
+  });
+}
+
+TEST_F(StoreQuorumTest, AControlHostWhoseRackIsUnknownMayBeInAny) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "r3");
+    co_await put_control_host("c2", "row-b");
+    co_await expect_refusal("r3");
+    co_await put_control_host("c2", "outside");
+    EXPECT_TRUE((co_await drain("r3")).safe_to_switch_off());
   });
 }
 

@@ -54,6 +54,12 @@ StoreQuorum::Places StoreQuorum::leaving() const {
       places.racks.insert(rack);
     }
   }
+  // A rack keeps its cordon and its control hosts when its last host for guests is forgotten.
+  for (const auto& [name, place] : records_.ledger.places.all()) {
+    if (place.record.cordoned() && records_.hosts_at(name).empty() &&
+        !daemons_in({.racks = {name}}).empty())
+      places.racks.insert(name);
+  }
   return places;
 }
 

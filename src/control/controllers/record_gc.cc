@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/drain/losses.h"
+#include "control/requests/drain_request.h"
 #include "control/requests/route_request.h"
 
 namespace gangway::control {
@@ -69,6 +70,23 @@ std::vector<std::string> old_events(const Records& records) {
   return names;
 }
 
+// A request that has joined a drain, or adopted a staging, is known only by its event. Its id is
+// retired first, so that a repeat is still refused.
+Task<> remove_old_events(ClusterView& cluster) {
+  const std::vector<std::string> names = old_events(cluster.records);
+  for (const std::string& name : names) {
+    const proto::EventRecord event = value_at(cluster.records.events.all(), name).record;
+    if (event.request_id() == 0 || event.drain().empty()) continue;
+    const std::string id = drain_id(event.request_id());
+    if (cluster.ledger.retired.revision(id) != 0 || cluster.ledger.drains.revision(id) != 0)
+      continue;
+    etcd::Transaction transaction;
+    cluster.ledger.retired.put(transaction, id, 0, {});
+    if (!co_await cluster.term.write(std::move(transaction))) co_return;
+  }
+  co_await remove(cluster, cluster.records.events, names);
+}
+
 std::vector<std::string> old_rosters(const Records& records) {
   std::vector<std::string> names;
   for (const auto& [name, stored] : records.rosters.all()) {
@@ -122,7 +140,7 @@ Task<> gc_records(ClusterView& cluster) {
   }
   for (const std::string& gang : gangs) co_await remove_moves(cluster, gang);
   if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
-  co_await remove(cluster, cluster.records.events, old_events(cluster.records));
+  co_await remove_old_events(cluster);
   co_await remove(cluster, cluster.records.rosters, old_rosters(cluster.records));
 }
 

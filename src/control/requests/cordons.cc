@@ -74,7 +74,7 @@ Uncordon::Uncordon(const Records& records, const Names& places, ledger::Release 
 std::map<std::string, proto::PlaceRecord> Uncordon::check() const {
   std::map<std::string, proto::PlaceRecord> after;
   for (const auto& [place, takings] : takings_) {
-    check_place(records_, place);
+    if (!records_.place(place).cordoned()) check_place(records_, place);  // it may have no hosts
     records_.ledger.places.require_readable(place);
     check_not_draining(records_, place);
     ledger::Release release = release_;

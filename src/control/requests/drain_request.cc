@@ -41,10 +41,6 @@ uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& dra
   return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
 }
 
-std::string drain_id(uint64_t number) {
-  return fmt::format("d-{:010x}", number % (uint64_t{1} << 40));
-}
-
 // What a request names, as its drain would have it.
 proto::DrainRecord outline_of(const api::DrainRequest& request) {
   const auto sorted = [](const auto& names) { return Names(names.begin(), names.end()); };
@@ -82,6 +78,10 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
 
 }  // namespace
 
+std::string drain_id(uint64_t number) {
+  return fmt::format("d-{:010x}", number % (uint64_t{1} << 40));
+}
+
 void check_cap(uint64_t bits_per_second) {
   if (bits_per_second >= kMinCap) return;
   throw Error(Error::kInvalid, "a cap of {} is too low: the least is {}, and 0 is not unlimited",
@@ -110,10 +110,15 @@ std::string drain_of_request(const Records& records, const api::DrainRequest& re
            std::ranges::includes(earlier.routes(), named.routes(), {}, &ledger::Route::guest,
                                  &ledger::Route::guest);
   };
+  const auto not_kept = [](const std::string& id) {
+    return Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept",
+                 id);
+  };
   for (const auto& [name, stored] : records.events.all()) {
     const proto::EventRecord& event = stored.record;
     if (event.request_id() != request.request_id()) continue;
     const auto* joined = records.ledger.drains.find(event.drain());
+    if (records.ledger.retired.revision(event.drain()) != 0) throw not_kept(event.drain());
     if (joined == nullptr) continue;
     if (event.subject() != listed(subjects_of(named)) || event.kind() == "staging" ||
         !has_its_routes(*joined))
@@ -122,9 +127,7 @@ std::string drain_of_request(const Records& records, const api::DrainRequest& re
   }
   std::string id = drain_id(request.request_id());
   // Hosts may still have that drain's key, and the moves of its id are deleted.
-  if (records.ledger.retired.revision(id) != 0)
-    throw Error(Error::kConflict, "that request_id has started drain {}, which is no longer kept",
-                id);
+  if (records.ledger.retired.revision(id) != 0) throw not_kept(id);
   const auto* earlier = records.ledger.drains.find(id);
   if (earlier == nullptr) return "";
   if (!has_its_routes(*earlier) || subjects_of(*earlier) != subjects_of(named))

@@ -27,6 +27,7 @@ proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
 // Throws Error::kConflict if the request sets a limit that the open drain does not keep.
 void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& request);
 
+std::string drain_id(uint64_t number);  // of a new drain with this `request_id`
 // The drain that a request with this id has joined or started; nothing if there is none. It depends
 // on nothing that has changed since. Throws Error::kConflict if that request named something else.
 std::string drain_of_request(const Records& records, const api::DrainRequest& request);

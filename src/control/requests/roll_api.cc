@@ -4,6 +4,7 @@
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
+#include "control/roll/rack_steps.h"
 #include "control/roll/roller.h"
 #include "control/roll/staging_ahead.h"
 
@@ -70,8 +71,13 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
 const Roll* same_roll(const Records& records, const api::RollRequest& request) {
   for (const auto& [id, entry] : records.rolls.unreadable()) records.rolls.require_readable(id);
   for (const auto& [id, stored] : records.rolls.all()) {
+    if (has_had_runner(stored.record, request.runner()) &&
+        std::ranges::equal(stored.record.request().racks(), request.racks()))
+      return &stored.record;
+  }
+  for (const auto& [id, stored] : records.rolls.all()) {
     const auto& racks = stored.record.request().racks();
-    if (!is_open(stored.record) && stored.record.request().runner() != request.runner()) continue;
+    if (!is_open(stored.record) && !has_had_runner(stored.record, request.runner())) continue;
     if (std::ranges::equal(racks, request.racks())) return &stored.record;
     const auto shared = std::ranges::find_first_of(racks, request.racks());
     if (shared == racks.end()) continue;

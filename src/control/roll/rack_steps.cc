@@ -1,10 +1,13 @@
 #include "control/roll/rack_steps.h"
 
+#include "control/roll/going_down.h"
+
 namespace gangway::control {
 
 using api::Roll;
 
-constexpr int kMaxStayed = 50;  // they go into the roll's record
+constexpr int kMaxStayed = 50;          // they go into the roll's record
+constexpr int kMaxFormerRunners = 100;  // likewise
 
 void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
   rack.set_step(step);
@@ -16,9 +19,28 @@ void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
   if (step == Roll::Rack::RETURNING) rack.clear_boots();
 }
 
-void count_work(Roll::Rack& rack) {
+void count_work(Roll::Rack& rack, int64_t until_unix_ms) {
   rack.set_work_seconds(rack.work_seconds() +
-                        std::max<int64_t>(0, unix_ms() - rack.since_unix_ms()) / 1e3);
+                        std::max<int64_t>(0, until_unix_ms - rack.since_unix_ms()) / 1e3);
+}
+
+void count_interrupted_work(const Records& records, const Roll& roll, Roll::Rack& rack) {
+  if (!is_at_work(rack)) return;
+  const bool goes_on =
+      rack.step() == Roll::Rack::BOOTING && racks_going_down(records, roll).contains(rack.name());
+  const int64_t timeout = rack.since_unix_ms() + 1e3 * roll.request().host_timeout_seconds();
+  count_work(rack, goes_on ? std::min(unix_ms(), timeout) : roll.changed_unix_ms());
+}
+
+bool has_had_runner(const Roll& roll, uint64_t runner) {
+  return roll.request().runner() == runner || std::ranges::count(roll.former_runners(), runner) > 0;
+}
+
+void replace_request(Roll& roll, const api::RollRequest& request) {
+  auto& former = *roll.mutable_former_runners();
+  if (roll.request().runner() != 0) former.Add(roll.request().runner());
+  if (former.size() > kMaxFormerRunners) former.erase(former.begin());
+  *roll.mutable_request() = request;
 }
 
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {

@@ -6,7 +6,17 @@
 namespace gangway::control {
 
 void set_step(api::Roll::Rack& rack, api::Roll::Rack::Step step);
-void count_work(api::Roll::Rack& rack);  // adds the time of its present step
+inline bool is_at_work(const api::Roll::Rack& rack) {
+  return rack.step() >= api::Roll::Rack::RUNNING && rack.step() <= api::Roll::Rack::CHECKING &&
+         rack.failure().empty();
+}
+// Adds the time of its present step.
+void count_work(api::Roll::Rack& rack, int64_t until_unix_ms = unix_ms());
+// Likewise, for a step that has lost its client. Only the time that it is known to have taken
+// counts.
+void count_interrupted_work(const Records& records, const api::Roll& roll, api::Roll::Rack& rack);
+bool has_had_runner(const api::Roll& roll, uint64_t runner);
+void replace_request(api::Roll& roll, const api::RollRequest& request);
 void note_stayed(api::Roll::Rack& rack, const api::Drain& drain);
 // These two are empty if the roll may go on.
 std::string why_it_failed(const api::Drain& drain);

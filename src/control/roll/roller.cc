@@ -17,6 +17,7 @@ using api::Roll;
 // For a rack that has been emptied to be safe, or for a drain to be allowed. A change of
 // coordinator or a restart of a daemon is over by then.
 constexpr Duration kPatience = 2min;
+constexpr Duration kSaveInterval = 10s;  // of a step's length, which must outlast its client
 
 }  // namespace
 
@@ -32,7 +33,7 @@ Roller::Roller(Coordinator& coordinator, const std::string& id, std::string acto
       roll_(stored_roll(cluster_.records, id)) {}
 
 Task<> Roller::take_over(api::RollRequest request) {
-  if (request.runner() == roll_.request().runner()) co_return;  // a repeat
+  if (has_had_runner(roll_, request.runner())) co_return;  // a repeat
   for (const auto* names : {&request.ran(), &request.rerun()}) {
     for (const std::string& name : *names) {
       if (rack_named(name).step() == Rack::RUNNING) continue;
@@ -43,6 +44,7 @@ Task<> Roller::take_over(api::RollRequest request) {
   for (Rack& rack : *roll_.mutable_racks()) {
     if (cluster_.records.open_drains().contains(rack.drain()))
       check_may_join(reconciler_->record_of(rack.drain()), request.drain());
+    count_interrupted_work(cluster_.records, roll_, rack);
     for (Roll::Boot& boot : *rack.mutable_boots()) {
       const bool has_run = rack.step() > Rack::RUNNING || has(request.ran(), rack.name());
       boot.set_must_end(ledger::must_end(roll_, boot) || (has_run && request.await_reboot()));
@@ -70,7 +72,7 @@ Task<> Roller::take_over(api::RollRequest request) {
                                                       : 0);
   if (request.until_unix_ms() != 0) roll_.set_until_unix_ms(request.until_unix_ms());
   const bool is_new = roll_.request().runner() == 0;
-  *roll_.mutable_request() = request;
+  replace_request(roll_, request);
   co_await save(listed(request.racks()), is_new ? "" : "goes on");
 }
 
@@ -106,6 +108,7 @@ Task<> Roller::advance(api::AdvanceRoll request) {
   for (Rack& rack : *roll_.mutable_racks()) {
     if (roll_.state() == Roll::RUNNING && rack.step() != Rack::DONE &&
         !ledger::may_be_running(rack) && cluster_.records.hosts_in(rack.name()).empty() &&
+        !racks_going_down(cluster_.records, roll_).contains(rack.name()) &&
         cluster_.ledger.hosts.unreadable().empty()) {
       co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
     }
@@ -117,6 +120,9 @@ Task<> Roller::advance(api::AdvanceRoll request) {
     if (is_at(rack, Rack::DRAINING)) co_await follow_drain(rack);
   }
   co_await stage_ahead(request);
+  if (std::ranges::any_of(roll_.racks(), is_at_work) &&
+      (unix_ms() - roll_.changed_unix_ms()) * 1ms >= kSaveInterval)
+    co_await save("", "");
   // This comes last, and is for one rack, so that nothing delays the reply once that is found safe.
   for (Rack& rack : *roll_.mutable_racks()) {
     if ((is_at(rack, Rack::DRAINED) || is_at(rack, Rack::RUNNING)) &&
@@ -130,16 +136,16 @@ Task<> Roller::advance(api::AdvanceRoll request) {
 Task<> Roller::stage_ahead(const api::AdvanceRoll& request) {
   if (roll_.state() != Roll::RUNNING || roll_.request().without_staging()) co_return;
   double longest = 0;
-  bool is_at_work = false;
+  bool is_under_way = false;
   for (const Rack& rack : roll_.racks()) {
     longest = std::max(longest, rack.drain_seconds());
     if (rack.step() == Rack::WAITING || rack.step() == Rack::DONE) continue;
-    is_at_work = rack.step() == Rack::RUNNING
-                     ? has(request.running(), rack.name())
-                     : rack.step() == Rack::BOOTING || rack.step() == Rack::CHECKING;
-    if (!is_at_work) co_return;
+    is_under_way = rack.step() == Rack::RUNNING
+                       ? has(request.running(), rack.name())
+                       : rack.step() == Rack::BOOTING || rack.step() == Rack::CHECKING;
+    if (!is_under_way) co_return;
   }
-  if (!is_at_work || !why_too_late(roll_, longest).empty()) co_return;
+  if (!is_under_way || !why_too_late(roll_, longest).empty()) co_return;
   if (co_await stage_next_racks(coordinator_, roll_, actor_)) co_await save("", "");
 }
 

@@ -8,8 +8,6 @@ dropped. It does the same for a request that has joined an open drain.
 control: nothing is staged.
 """
 
-# Open: a request that has adopted a staging is forgotten with its drain.
-# Breaks: F3
 # Slow: it takes about 30 s.
 
 from recorded_case import IS_CONTROL, main, need

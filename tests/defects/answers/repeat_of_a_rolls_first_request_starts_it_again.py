@@ -10,9 +10,6 @@ repeat for a new request.
 control: nobody goes on meanwhile.
 """
 
-# Open: a roll forgets the clients from which another has taken over.
-# Breaks: F3
-
 import lost_reply
 from common import ask, lab_up
 from harness import scenario, vms

@@ -4,8 +4,6 @@ has the staging's id, so nothing is retired under the request's, and `drain_of_r
 the event of a drain that is gone. The rack is cordoned and emptied again. Control: nothing is staged.
 """
 
-# Open: a repeated `request_id` starts a new drain if the first used a staging and is no longer kept.
-# Breaks: F3
 # Slow: it needs over twenty drains.
 
 from common import ask, attempt, lab_up

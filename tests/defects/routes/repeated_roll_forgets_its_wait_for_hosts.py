@@ -3,8 +3,6 @@ repeated. `Roller::take_over()` begins the step BOOTING anew without counting it
 reports that r01 took a few seconds. It starts r02 with about 15 s left, and that rack is down when the
 window ends. Control: the client is not lost."""
 
-# Open: a repeated roll forgets how long it has waited for hosts, and overruns `--until`.
-# Breaks: E10 E11
 # Slow: a reboot takes 30 s.
 
 import time

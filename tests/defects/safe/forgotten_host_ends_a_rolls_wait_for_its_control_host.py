@@ -3,8 +3,6 @@ guests does not come back, and is given up with `host forget`, as the manual adv
 calls r01 done, although control-1's reboot is still due, and counts on its vote. r02's command runs, and
 when both control hosts go down, the store has no majority. Control: that host comes back."""
 
-# Open: a roll drops the hold for a control host's reboot once the rack's other hosts are forgotten.
-# Breaks: E2
 # Slow: it watches a held rack for 20 s.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within

@@ -4,8 +4,6 @@ empty, so control-1 must not count. But `StoreQuorum::leaving()` looks only at r
 guests. So r02, with control-2, is called safe too, and the store has no majority once both are off.
 Control: the host is not forgotten."""
 
-# Open: the control host of a drained rack counts as a vote again once the rack's hosts are forgotten.
-# Breaks: E2
 # Slow: it restarts the control hosts, and waits for a host to be missed.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for

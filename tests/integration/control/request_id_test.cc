@@ -1,7 +1,9 @@
 // Two requests with one id that are under way at once.
 #include <gmock/gmock.h>
 
+#include "control/controllers/record_gc.h"
 #include "control/reconciler.h"
+#include "control/requests/roll_api.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -67,6 +69,49 @@ TEST_F(RequestIdTest, IsRefusedOnceItsDrainIsNoLongerKept) {
     for (int i = 0; i < 20; ++i) co_await drain("r2-h01");
     co_await eventually([&] { return control_->ledger.drains.find(first.id()) == nullptr; });
     EXPECT_EQ(co_await failure_of(start(numbered)), Error::kConflict);
+  });
+}
+
+TEST_F(RequestIdTest, IsRefusedOnceTheDrainThatItJoinedIsNoLongerKept) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    const api::Drain first = co_await start(request("r1-h01"));
+    api::DrainRequest numbered = request("r1-h01");
+    numbered.set_request_id(7);
+    EXPECT_EQ((co_await start(numbered)).id(), first.id());
+    racks_->hold_moves = false;
+    co_await finish(first);
+    co_await cordon("r1-h01", false);
+    for (int i = 0; i < 20; ++i) co_await drain("r1-h01");
+    ClusterView& cluster = coordinator().reconciler()->cluster;
+    co_await gc_records(cluster);
+    co_await eventually([&] { return cluster.ledger.drains.find(first.id()) == nullptr; });
+    EXPECT_EQ(co_await failure_of(start(numbered)), Error::kConflict);
+
+    const std::vector<Event> later(100, {.kind = "notice", .text = "a later event"});
+    for (int i = 0; i < 100; ++i) co_await cluster.term.write_with_events({}, later);
+    co_await eventually([&] {
+      return std::ranges::none_of(cluster.records.events.all(),
+                                  [](auto& each) { return each.second.record.request_id() == 7; });
+    });
+    EXPECT_EQ(co_await failure_of(start(numbered)), Error::kConflict);
+  });
+}
+
+TEST_F(RequestIdTest, ARollsEarlierRunnerNeitherTakesItBackNorStartsAnother) {
+  test([&]() -> Task<> {
+    RollApi rolls(coordinator());
+    api::RollRequest first;
+    first.add_racks("r3");
+    first.set_runner(7);
+    api::RollRequest second = first;
+    second.set_runner(8);
+    api::CancelRoll cancel;
+    cancel.set_id((co_await rolls.start(first, "ada")).id());
+    co_await rolls.start(second, "ada");
+    EXPECT_EQ((co_await rolls.start(first, "ada")).request().runner(), 8);
+    co_await rolls.cancel(cancel, "ada");
+    EXPECT_EQ((co_await rolls.start(first, "ada")).state(), api::Roll::CANCELLED);
   });
 }
 

@@ -383,5 +383,17 @@ TEST_F(RollTest, AFailedCommandCountsAsWorkAndAPauseDoesNotCountAsDraining) {
   });
 }
 
+TEST_F(RollTest, ARepeatCountsTheWaitForHostsSoFar) {
+  test([&]() -> Task<> {
+    request_.set_await_reboot(true);
+    co_await start_client(std::vector(1, all_[2]));
+    while (roll_.racks(0).step() != Roll::Rack::BOOTING) co_await advance();
+    const double before = roll_.racks(0).work_seconds();
+    co_await sleep(200ms);  // the length of that wait
+    co_await start_client(std::vector(1, all_[2]));
+    EXPECT_GT(roll_.racks(0).work_seconds(), before + 0.19);
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

@@ -270,5 +270,40 @@ TEST_F(StoreQuorumTest, AMemberIsNotCountedOnWhileARollsCommandRunsInItsRack) {
   });
 }
 
+TEST_F(StoreQuorumTest, ARackWhoseHostsAreForgottenStillHoldsItsControlHost) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));
+    control.set_rack("r9");
+    control.set_boot_id("old");
+    proto::HostRecord last;
+    last.set_name("r9-h01");
+    last.set_rack("r9");
+    const auto& hosts = control_->ledger.hosts;
+    const etcd::Transaction place{
+        .writes = {{coordinator().records().settings.key("c1"), control.SerializeAsString()},
+                   {hosts.key("c1"), std::nullopt},
+                   {hosts.key(last.name()), last.SerializeAsString()}}};
+    co_await store_.etcd().transact(place, kTimeout);
+    RollApi rolls(coordinator());
+    api::RollRequest request;
+    request.add_racks("r9");
+    request.set_runner(7);
+    request.set_await_reboot(true);
+    api::AdvanceRoll next;
+    next.set_id((co_await rolls.start(request, "ada")).id());
+    next.set_runner(7);
+    while ((co_await rolls.advance(next, "ada")).run_now().empty()) co_await sleep(10ms);
+    const etcd::Transaction forget{.writes = {{hosts.key(last.name()), std::nullopt}}};
+    co_await store_.etcd().transact(forget, kTimeout);
+    co_await coordinator().catch_up();
+    next.add_outcomes()->set_rack("r9");
+    next.mutable_outcomes(0)->set_step(api::Roll::Rack::RUNNING);
+    EXPECT_EQ((co_await rolls.advance(next, "ada")).racks(0).waiting_for(), "c1 has not rebooted");
+    co_await expect_refusal("c2");
+  });
+}
+
 }  // namespace
 }  // namespace gangway::control

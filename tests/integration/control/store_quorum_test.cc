@@ -280,6 +280,7 @@ TEST_F(StoreQuorumTest, ARackWhoseHostsAreForgottenStillHoldsItsControlHost) {
     proto::HostRecord last;
     last.set_name("r9-h01");
     last.set_rack("r9");
+    last.set_boot_id("old");
     const auto& hosts = control_->ledger.hosts;
     const etcd::Transaction place{
         .writes = {{coordinator().records().settings.key("c1"), control.SerializeAsString()},

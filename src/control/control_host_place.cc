@@ -35,8 +35,8 @@ std::string plain_spelling(std::string_view name) {
   return plain;
 }
 
-// Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
-// "r01".
+}  // namespace
+
 bool may_be_one_rack(std::string_view one, std::string_view other) {
   const auto split = [](const std::string& name) {
     const size_t number = std::min(name.find_first_of("123456789"), name.size());
@@ -48,8 +48,6 @@ bool may_be_one_rack(std::string_view one, std::string_view other) {
   return rest.empty() ? word == other_word
                       : word.starts_with(other_word) || other_word.starts_with(word);
 }
-
-}  // namespace
 
 bool is_known_place(const Records& records, const std::string& rack) {
   const auto is_meant = [&](const auto& each) { return may_be_one_rack(each.first, rack); };

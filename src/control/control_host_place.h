@@ -4,6 +4,10 @@
 
 namespace gangway::control {
 
+// Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
+// "r01".
+bool may_be_one_rack(std::string_view one, std::string_view other);
+
 // A control host's `rack`, if the rack in which it stands has no host for guests.
 inline constexpr char kOutside[] = "outside";
 // Whether a control host's `rack` says where it stands. Any other name may be a mistake.

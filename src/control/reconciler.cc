@@ -79,7 +79,7 @@ void Reconciler::step(Changes changes) {
 // Once they are all back, hosts may come and go as usual.
 void Reconciler::note_former_hosts() {
   const proto::StoreMark* former = cluster.ledger.former.find(ledger::kFormerStore);
-  if (former == nullptr || former->hosts() != cluster.ledger.hosts_digest()) return;
+  if (former == nullptr || !cluster.ledger.has_hosts_of(former->hosts())) return;
   const auto note = [this] {
     return stop_awaiting_former_hosts(
         cluster, {.kind = "former-hosts", .text = "all hosts of the lost store are known again"});

@@ -1,6 +1,7 @@
 #include "control/doctor/checkup.h"
 
 #include <ranges>
+#include "control/control_host_place.h"
 #include "control/doctor/group_rules.h"
 #include "control/drain/emptied_hosts.h"
 #include "control/inventory/hidden_domains.h"
@@ -40,6 +41,7 @@ class Checkup {
     for (const std::string& place : places) checks.start(make_dry_run(place, limits));
     co_await checks.join();
     check_host_uuids();
+    check_rack_names();
     for (const proto::Finding& finding : find_broken_rules(records_)) add(finding, "");
     for (const proto::Finding& finding : co_await examine_nova(cluster_))
       add(finding, finding.hosts(0));
@@ -191,6 +193,19 @@ class Checkup {
     return problem("host", "it does not answer",
                    "See `systemctl status gangwayd` and the log there, and let the control hosts "
                    "and its rack reach its port. If it has no power: `gangway host confirm-off`.");
+  }
+
+  void check_rack_names() {
+    for (const auto& [rack, hosts] : records_.racks()) {
+      for (const auto& [other, others] : records_.racks()) {
+        if (other >= rack || !may_be_one_rack(rack, other)) continue;
+        const std::string text = fmt::format(
+            "{} and {} may be one rack, but a drain of either leaves the other's guests", other,
+            rack);
+        add(warning("host", text, "If they are, issue its hosts' certificates with one --rack."),
+            *(hosts.size() < others.size() ? hosts : others).begin());
+      }
+    }
   }
 
   void check_host_uuids() {

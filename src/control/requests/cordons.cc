@@ -79,6 +79,8 @@ std::map<std::string, proto::PlaceRecord> Uncordon::check() const {
     check_not_draining(records_, place);
     ledger::Release release = release_;
     release.takings = takings;
+    release.spares_roll =
+        release.holder != ledger::kRoll && is_in_anothers_roll(records_, place, release.holder);
     release.going_down = why_going_down(records_, place);
     after[place] = ledger::release_cordon(place, records_.place(place), release);
     const std::string& rack = records_.rack_of(place);

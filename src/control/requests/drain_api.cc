@@ -5,6 +5,7 @@
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
 #include "control/reconciler.h"
+#include "control/requests/cluster_api.h"
 #include "control/requests/cordons.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/route_checks.h"
@@ -156,6 +157,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
                                            std::string holder, std::function<void()> check_wanted) {
   const Names homes(request.return_to().begin(), request.return_to().end());
   const Uncordon uncordon(records_, homes, {.holder = holder, .must_open = true});
+  const Uncordon own_cordons(records_, homes, {.holder = holder});
   const auto lifting = homes.empty() ? nullptr : coordinator_.reconciler()->lifting;
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
@@ -164,9 +166,16 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
-  uncordon.check();
+  api::Cordon give_up;
+  give_up.set_cordoned(false);
+  for (const auto& [place, after] : own_cordons.check()) {
+    if (after.cordoned() && holder != ledger::kRoll) give_up.add_places(place);
+  }
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   resolve_deadline(request);
+  // A return that others' cordons hold up still gives up its own, or each would wait for the other.
+  if (!give_up.places().empty()) co_await ClusterApi(coordinator_).cordon(give_up, holder);
+  uncordon.check();
   check_missing_guests_have_gone(reconciler->cluster, drain);
   const Time asked = now();
   co_await check_guests_in_place_run(reconciler->cluster, drain);

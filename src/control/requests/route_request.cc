@@ -35,8 +35,17 @@ Routes routes_of_move(const Records& records, const api::DrainRequest& request) 
 // The revision at which the place's present cordon began, or else its last. 0 if it has had none.
 int64_t cordon_began(const Records& records, const std::string& place) {
   const proto::PlaceRecord& own = records.place(place);
+  const proto::PlaceRecord& rack = records.place(records.rack_of(place));
+  int64_t rack_ended = records.ledger.places.revision(records.rack_of(place));
+  for (const int64_t end : rack.reopened_after()) {
+    if (end > rack.cordoned_after()) rack_ended = end;
+  }
+  // A host's cordon continues its rack's, if it began under that.
+  if (rack.cordoned_after() != 0 && rack.cordoned_after() < own.cordoned_after() &&
+      (rack.cordoned() || rack_ended > own.cordoned_after()))
+    return rack.cordoned_after();
   if (own.cordoned()) return own.cordoned_after();
-  return std::max(own.cordoned_after(), records.place(records.rack_of(place)).cordoned_after());
+  return std::max(own.cordoned_after(), rack.cordoned_after());
 }
 
 constexpr int64_t kNever = std::numeric_limits<int64_t>::max();

@@ -42,6 +42,19 @@ Names racks_going_down(const Records& records) {
   return racks;
 }
 
+bool is_in_anothers_roll(const Records& records, const std::string& rack,
+                         const std::string& actor) {
+  const auto is_out = [&](const api::Roll::Rack& each) {
+    return each.name() == rack && each.step() != api::Roll::Rack::WAITING &&
+           each.step() != api::Roll::Rack::DONE;
+  };
+  return std::ranges::any_of(records.rolls.all(), [&](const auto& each) {
+    const auto& [roll, revision] = each.second;
+    return roll.started_by() != actor && revision >= records.place(rack).cordoned_after() &&
+           std::ranges::any_of(roll.racks(), is_out);
+  });
+}
+
 std::string why_going_down(const Records& records, const std::string& rack) {
   for (const auto& [id, stored] : records.rolls.all()) {
     if (!racks_going_down(records, stored.record).contains(rack)) continue;

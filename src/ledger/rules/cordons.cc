@@ -71,8 +71,10 @@ proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord pl
                 "cordoned; see `gangway events`",
                 name);
   }
-  set_holders(place, other_holders(place, release.holder));
-  if (release.is_forced) set_holders(place, {});
+  std::set<std::string> holders = other_holders(place, release.holder);
+  if (release.spares_roll && holders_of(place).contains(kRoll)) holders.insert(kRoll);
+  if (release.is_forced) holders.clear();
+  set_holders(place, holders);
   if (release.must_open && place.cordoned())
     throw Error(Error::kConflict, "{}", describe_holders(name, place));
   return place;

@@ -15,8 +15,8 @@
 
 namespace gangway::ledger {
 
-// The holder for all rolls. They rely on a cordon only while may_be_going_down() is true, and
-// nobody lifts it then. At other times anybody may.
+// The holder for all rolls. Nobody lifts their cordon while may_be_going_down() is true. At other
+// times, the administrator who has started the roll may.
 inline constexpr char kRoll[] = "(a roll)";
 // The holder of a cordon that was stored without any. Each administrator counts as this one.
 inline constexpr char kUnnamed[] = "(an administrator)";
@@ -31,10 +31,11 @@ std::set<std::string> other_holders(const proto::PlaceRecord& place, const std::
 
 struct Release {
   std::string holder;
-  uint64_t takings = 0;    // the place's, when the request arrived
-  bool is_forced = false;  // for all holders
-  bool must_open = false;  // guests are to enter, so no holder may remain
-  std::string going_down;  // why a roll may be switching the place off, or empty
+  uint64_t takings = 0;      // the place's, when the request arrived
+  bool is_forced = false;    // for all holders
+  bool must_open = false;    // guests are to enter, so no holder may remain
+  bool spares_roll = false;  // another administrator's roll has not finished with the place
+  std::string going_down;    // why a roll may be switching the place off, or empty
 };
 // Throws Error::kConflict if nothing may change.
 proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord place,

@@ -3,9 +3,6 @@ uncordoned. It has thus been cordoned ever since the drain. Yet `uncordon r01-h0
 drain is kept, and exits with 2, since `cordon_began()` goes by the host's own cordon alone. In 0.2.0 the
 guest returned. Control: the host is cordoned by name before the drain."""
 
-# Open: a host that was cordoned by name after its rack's drain no longer gets its guests back.
-# Breaks: F9
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site
 
 

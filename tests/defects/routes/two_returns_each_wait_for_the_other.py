@@ -3,9 +3,6 @@ Alice is told that r01 stays cordoned for Bob, who "can uncordon it". But unlike
 command has kept her own cordon too. So Bob is told the same of her, and the rack stays cordoned however
 often both repeat it. Control: Alice leaves out `--return`."""
 
-# Open: a cordon does not end although all its holders have run `uncordon --return`.
-# Breaks: F7
-
 import subprocess
 
 from common import ask, lab_up

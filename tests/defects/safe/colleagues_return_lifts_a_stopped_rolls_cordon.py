@@ -4,9 +4,6 @@ r01 --return`, which is to lift only his own cordon. But `release_cordon()` drop
 anybody, with no `--force` and no word. The guest returns, the roll's report still says "It has cordoned
 r01", and Alice's reboot kills the guest. Control: Alice has used `drain`, and not `roll`."""
 
-# Open: any administrator's `uncordon` also lifts the cordon of another's roll that has stopped.
-# Breaks: E3
-
 import subprocess
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site

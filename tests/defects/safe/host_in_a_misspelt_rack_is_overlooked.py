@@ -2,9 +2,6 @@
 a host with guests it makes a rack of its own, and neither the doctor nor the drain says a word of the
 likeness. So r01 is called safe to switch off while that host runs a guest. Control: it has `--rack r01`."""
 
-# Open: a rack is called safe, with no warning, while a host that spells it otherwise runs a guest.
-# Breaks: E1 H9
-
 from common import ask, attempt, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge

@@ -47,22 +47,32 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
   return holders;
 }
 
-// Whether the keeper is a source that has paused the guest, which has not run anywhere since.
-bool Settlement::holds_only_copy() const {
+// Null unless that host has answered, and has its file of that move.
+const proto::Inventory::Fence* Settlement::file_on(const std::string& host,
+                                                   const proto::MoveRecord& move) const {
+  const std::optional<Listing>& there = survey.of(host).listing;
+  const proto::Inventory::Fence* file = there ? fence_of(*there, uuid) : nullptr;
+  return file != nullptr && file->move() == move.id() ? file : nullptr;
+}
+
+// Whether the host is a source that has paused the guest, which has not run anywhere since.
+bool Settlement::holds_only_copy(const std::string& host) const {
   const auto has_not_arrived = [&](const UnsettledMove& move) {
-    const proto::Verdict& verdict = move.record.domain();
-    // An earlier request has found that, and the keeper has yet to resume the guest.
-    if (verdict.has_award() && verdict.keeper() == keeper && !verdict.is_shut_off()) return true;
-    const std::optional<Listing>& there = survey.of(move.record.destination()).listing;
-    const auto *own = fence_of(listing, uuid), *other = there ? fence_of(*there, uuid) : nullptr;
-    return move.kind == kUnknown && move.record.source() == keeper && own != nullptr &&
-           other != nullptr && other->move() == own->move() && other->never_ran();
+    const proto::MoveRecord& record = move.record;
+    // An earlier request has found that, or an abort has outlasted `store accept`.
+    const bool may_resume = record.domain().keeper() == host && !record.domain().is_shut_off();
+    if (may_resume && record.domain().has_award()) return true;
+    const proto::Inventory::Fence* arrived = file_on(record.destination(), record);
+    return move.kind == kUnknown && record.source() == host && file_on(host, record) != nullptr &&
+           ((arrived != nullptr && arrived->never_ran()) ||
+            (may_resume && record.outcome() == proto::MoveRecord::ABORTED));
   };
-  return listing.has_process_of(uuid) && std::ranges::any_of(moves, has_not_arrived);
+  const std::optional<Listing>& there = survey.of(host).listing;
+  return there && there->has_process_of(uuid) && std::ranges::any_of(moves, has_not_arrived);
 }
 
 bool Settlement::has_latest_definition() const {
-  if (holders.running.contains(keeper) || holds_only_copy()) return true;
+  if (holders.running.contains(keeper) || holds_only_copy(keeper)) return true;
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
   const auto ran_there_last = [&](const UnsettledMove& move) {
     const proto::MoveRecord& record = move.record;
@@ -84,7 +94,14 @@ void Settlement::check_former_keepers() const {
     const Names hosts =
         kind == kUnknown ? Names{move.source(), move.destination()} : Names{move.domain().keeper()};
     for (const std::string& host : hosts) {
-      if (!survey.answers.contains(host)) continue;  // it has been forgotten
+      if (!survey.answers.contains(host)) {
+        if (kind != kUnknown || !cluster.ledger.awaits_former_hosts()) continue;  // it is forgotten
+        throw Error(
+            Error::kConflict,
+            "{} cannot be settled: {:.64} may have it, and this store does not know that host; "
+            "start its daemon, or see `gangway store accept --help`",
+            name, host);
+      }
       if (const std::string why = why_unknown(host, survey.of(host)); !why.empty())
         throw Error(Error::kConflict, "{} cannot be settled: {}", name, why);
       if (kind == kDecided && survey.of(host).listing && is_tidying_up(cluster.records, host, uuid))
@@ -98,10 +115,19 @@ void Settlement::check_former_keepers() const {
 }
 
 void Settlement::check_no_rival() const {
-  const Holders others = holders.without({keeper});
+  Holders others = holders.without({keeper});
+  others.silent.merge(unknown_hosts(cluster));
+  for (const UnsettledMove& move : moves) {
+    const std::string& source = move.record.source();
+    if (source == keeper || !holders.running.empty() || !holds_only_copy(source)) continue;
+    throw Error(Error::kConflict,
+                "{0} is paused on {1}, and has run nowhere else since; settle it on {1}, which "
+                "resumes it, or first `virsh destroy` it there",
+                name, source);
+  }
   // `virsh migrate` leaves a definition behind. That is no rival of the host that runs the domain,
   // or had it.
-  const bool stays = holders.running.contains(keeper) || holds_only_copy() ||
+  const bool stays = holders.running.contains(keeper) || holds_only_copy(keeper) ||
                      std::ranges::all_of(moves, [&](const UnsettledMove& move) {
                        return move.kind != kUnknown && move.record.domain().keeper() == keeper;
                      });
@@ -139,14 +165,33 @@ Task<> Settlement::check_storage() {
   }
 }
 
-bool Settlement::may_have_run_it_last(const UnsettledMove& move) const {
+// Empty if neither the store nor the move's files show it. A definition shows nothing: `virsh
+// migrate` leaves one behind, with a TPM's state and firmware variables.
+std::string Settlement::last_host_after(const UnsettledMove& move) const {
   const proto::MoveRecord& record = move.record;
-  if (keeper == record.source() || keeper == record.domain().keeper()) return true;
-  if (keeper == record.destination())
-    return move.kind == kUnknown || record.handed_over_unix_ms() != 0;
-  // An older store does not know of the move that has taken it on from there.
-  return move.kind == kUnknown && survey.of(record.source()).listing &&
-         survey.of(record.destination()).listing;
+  const auto *left = file_on(record.source(), record),
+             *arrived = file_on(record.destination(), record);
+  // A source whose disk was replaced or restored has made its file anew, with itself as both ends.
+  if (left != nullptr && left->destination() != record.destination()) return "";
+  if (left != nullptr && arrived != nullptr && arrived->never_ran()) return record.source();
+  if (move.kind == kUnknown) return ledger::is_of_upgrade(record) ? record.source() : "";
+  return ledger::is_returned(record) && arrived != nullptr ? record.destination()
+                                                           : record.domain().keeper();
+}
+
+// The state on the keeper's own disks counts only if the guest ran there last, or on the
+// administrator's word.
+proto::DefineDomain::State Settlement::state_to_require() const {
+  const auto was_awarded = [&](const UnsettledMove& move) {
+    const proto::Verdict& verdict = move.record.domain();
+    return move.kind == kDecided && verdict.has_award() && verdict.keeper() == keeper;
+  };
+  if (request.accept_state() || holders.running.contains(keeper) || holds_only_copy(keeper) ||
+      std::ranges::all_of(moves, was_awarded))
+    return proto::DefineDomain::UNCHECKED;
+  const auto ended_there = [&](const auto& move) { return last_host_after(move) == keeper; };
+  return std::ranges::all_of(moves, ended_there) ? proto::DefineDomain::ANY_STORAGE
+                                                 : proto::DefineDomain::SHARED_STORAGE;
 }
 
 // An end of the move is about to undefine the domain, which may run without a definition.
@@ -167,32 +212,6 @@ Task<> Settlement::check_definition_lasts() {
   }
 }
 
-// `virsh migrate` leaves a TPM's state and firmware variables behind with the definition.
-Task<> Settlement::check_state() {
-  // Of a move that the store does not know, only a move file shows that it has come to this host.
-  const auto may_be_latest = [&](const UnsettledMove& move) {
-    const proto::Inventory::Fence* fence = fence_of(listing, uuid);
-    const bool has_its_file = fence != nullptr && fence->move() == move.record.id();
-    return may_have_run_it_last(move) &&
-           (move.kind != kUnknown || keeper == move.record.source() || has_its_file);
-  };
-  if (!listing.domains.contains(uuid) || has_latest_definition() ||
-      std::ranges::any_of(moves, may_be_latest))
-    co_return;
-  const std::vector needs{"stateless " + uuid, "vacant " + uuid};
-  const auto unmet = co_await cluster.libvirt.ask_host(keeper, needs, kKeeperTimeout);
-  if (!unmet) throw Error(Error::kConflict, "{} does not answer", keeper);
-  // A definition that would have kept the move away has been made since, to do without that state.
-  const auto went_there = [&](const auto& move) { return move.record.destination() == keeper; };
-  const bool is_new = !unmet->back().empty() && std::ranges::any_of(moves, went_there);
-  if (unmet->front().empty() || is_new) co_return;
-  throw Error(Error::kConflict,
-              "{} {}, which may be older than the guest's. Wait for the host that ran {} last. Or "
-              "move that away, `virsh define` the domain there again, settle it, and put the state "
-              "that it is to have there before you start it",
-              keeper, unmet->front(), name);
-}
-
 // Has the keeper try all that it will have to do.
 Task<> Settlement::check_keeper() {
   const proto::GuestDefinition& domain = moves.back().record.domain().definition();
@@ -210,12 +229,17 @@ Task<> Settlement::check_keeper() {
     const proto::Verdict& verdict = move.record.domain();
     return verdict.keeper() == keeper && ledger::is_award_due(verdict) && verdict.award().defines();
   };
-  // The paused copy of a transient domain leaves no definition when it is ended.
-  const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid);
+  // An arriving copy of a transient domain leaves no definition when it is ended.
+  const bool is_transient = !error && !saved.persistent() && listing.has_process_of(uuid) &&
+                            keeper != moves.back().record.source();
   // XML that was defined by hand lacks the autostart and the checkpoints. But a move that the store
   // has forgotten may have ended there long ago, and its owner may have removed them since.
   const auto may_have_ended_there = [&](const UnsettledMove& move) {
-    return move.kind == kUnknown && may_have_run_it_last(move);
+    const proto::MoveRecord& record = move.record;
+    const Names named{record.source(), record.destination(), record.domain().keeper()};
+    const bool has_lost_no_end =
+        survey.of(record.source()).listing && survey.of(record.destination()).listing;
+    return move.kind == kUnknown && (named.contains(keeper) || has_lost_no_end);
   };
   const bool is_by_hand = !error && holders.startable.contains(keeper) &&
                           std::ranges::none_of(moves, may_have_ended_there);
@@ -227,6 +251,7 @@ Task<> Settlement::check_keeper() {
   *order.mutable_definition() = domain;
   order.mutable_definition()->set_name(name);
   order.set_only_check(true);
+  order.set_state(state_to_require());
   co_await call_host(cluster, keeper, order);
 }
 
@@ -249,7 +274,7 @@ Task<> Settlement::write(std::string actor) {
     const bool runs_on =
         holders.running.contains(keeper) && keeper != move.source() &&
         (keeper == move.destination() || (there && fence_of(*there, uuid) == nullptr));
-    if (holds_only_copy() || runs_on) next.mutable_domain()->set_is_shut_off(false);
+    if (holds_only_copy(keeper) || runs_on) next.mutable_domain()->set_is_shut_off(false);
     if (kind == kUncommitted) {
       ledger.stage(verdicts, move.guest(), revision, {.remove = true, .move = next});
     } else {

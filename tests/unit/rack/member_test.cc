@@ -2,6 +2,7 @@
 // lower bounds are put on times, so a slow machine fails nothing.
 #include "rack/member.h"
 
+#include "proto/leaders.pb.h"
 #include "support/members.h"
 
 namespace gangway::rack {
@@ -111,12 +112,50 @@ TEST_F(Succession, ALeaderThatHasIgnoredANoticeIsNotDialledAgain) {
   EXPECT_EQ(member_.leader()->peer().name, "a2");
 }
 
+TEST_F(Succession, ADeposedLeaderIsNotJoinedAgainWhileTheLedgersCacheStillNamesIt) {
+  members_.ledger.cached_leader = members_.ledger.leaders["a"];
+  proto::LeaveLeader order;
+  order.set_host("a1");
+  order.set_term(1);
+  const auto connection = result_of(members_.control.shared("a2", member_.network().address()));
+  result_of(connection->call<proto::Done>(order));
+  run_until([&] { return member_.leader() != nullptr; });
+  EXPECT_EQ(member_.leader()->peer().name, "a2");
+}
+
 TEST_F(Succession, DoesNotWaitAgainAfterATakeoverNoticeHasStoodForLong) {
   lull();
   ask_ledger(ElectLeader::LOOK);  // by when the member too has had its answer
   lull_for_long();                // the same one still stands
   replace_leader();
   EXPECT_THAT(members_.log.text(), testing::HasSubstr("granting in 0 ms"));
+}
+
+TEST(Leader, KeepsToTheLowestCapOnceItHasLostTheCoordinator) {
+  constexpr uint64_t kAsked = 64 * kKiB;  // which is more than one grant of that cap
+  Members members;
+  net::Network& network = members.join({"a1", net::Identity::Role::kHost, "a"}, 2s);
+  auto& member =
+      forever<Member>(network, members.client_of(network), [] { return proto::HostHealth(); });
+  spawn("taking part", member.run());
+  run_until([&] { return member.leader() != nullptr; });
+  const auto granted = [&] {
+    proto::AskGrant request;
+    request.set_bytes(kAsked);
+    proto::ReleaseGrant report;
+    report.set_delivered(result_of(member.leader()->call<proto::Grant>(request)).bytes());
+    member.leader()->tell(report);
+    return report.delivered();
+  };
+  proto::SyncRack sync_request;
+  sync_request.set_cap_bits_per_second(1'000'000'000);
+  members.sync_rack("a", sync_request);
+  EXPECT_EQ(granted(), kAsked);
+  members.control.disconnect_shared("a1", member.network().address(), "it is cut off");
+  result_of(sleep(5s));  // when the coordinator gives up
+  EXPECT_LT(granted(), kAsked);
+  members.sync_rack("a", sync_request);
+  EXPECT_EQ(granted(), kAsked);
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "control/doctor/checkup.h"
 
 #include <ranges>
+#include "control/control_host_place.h"
 #include "control/doctor/group_rules.h"
+#include "control/drain/emptied_hosts.h"
 #include "control/inventory/hidden_domains.h"
 
 #include "control/nova/hooks.h"
@@ -39,6 +41,7 @@ class Checkup {
     for (const std::string& place : places) checks.start(make_dry_run(place, limits));
     co_await checks.join();
     check_host_uuids();
+    check_rack_names();
     for (const proto::Finding& finding : find_broken_rules(records_)) add(finding, "");
     for (const proto::Finding& finding : co_await examine_nova(cluster_))
       add(finding, finding.hosts(0));
@@ -182,14 +185,27 @@ class Checkup {
                      "Upgrade gangwayd there, and restart it.");
     }
     const bool is_asked_about = places_.contains(host) || places_.contains(records_.rack_of(host));
-    if (records_.may_be_switched_off(host) && !may_hide_domains(cluster_, host) &&
-        !is_asked_about) {
+    if (records_.may_be_switched_off(host) &&
+        (!may_hide_domains(cluster_, host) || seen_empty_.contains(host)) && !is_asked_about) {
       return warning("host", "it does not answer, but it is cordoned and has no guest",
                      "Switch it on and uncordon it when its maintenance is over.");
     }
     return problem("host", "it does not answer",
                    "See `systemctl status gangwayd` and the log there, and let the control hosts "
                    "and its rack reach its port. If it has no power: `gangway host confirm-off`.");
+  }
+
+  void check_rack_names() {
+    for (const auto& [rack, hosts] : records_.racks()) {
+      for (const auto& [other, others] : records_.racks()) {
+        if (other >= rack || !may_be_one_rack(rack, other)) continue;
+        const std::string text = fmt::format(
+            "{} and {} may be one rack, but a drain of either leaves the other's guests", other,
+            rack);
+        add(warning("host", text, "If they are, issue its hosts' certificates with one --rack."),
+            *(hosts.size() < others.size() ? hosts : others).begin());
+      }
+    }
   }
 
   void check_host_uuids() {
@@ -225,6 +241,7 @@ class Checkup {
   Coordinator& coordinator_;
   ClusterView& cluster_;
   const Records& records_ = cluster_.records;
+  const Names seen_empty_ = hosts_last_seen_empty(records_);
   Names places_;
   Semaphore dry_runs_{kDryRunsAtOnce};
   std::map<std::tuple<bool, std::string, std::string>, Merged> findings_;

@@ -266,6 +266,10 @@ Task<proto::StagedOnHost> StagedPages::list_guests() {
     listed.set_is_whole(guest->losses_seen == losses() &&
                         (!note.log || note.log->file_bytes() > 0));
   }
+  // The logs of 0.2.0 do not say whose their pages are, so those are listed without an owner.
+  const auto has_pages = [](const IndexedLog& each) { return each.index.pages_held() > 0; };
+  if (guests_.empty() && withdrawals_ == 0 && std::ranges::any_of(logs_, has_pages))
+    list.add_guests()->set_is_whole(losses() == 0);
   co_return list;
 }
 

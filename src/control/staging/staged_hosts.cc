@@ -128,7 +128,7 @@ std::string StagedHosts::why_not_held(const proto::StagedGuest& guest) const {
   if (!is_current(host) && known.failures > 0)
     return host + " does not say whether it has its pages";
   const auto is_whole = [&](const proto::StagedOnHost::Guest& held) {
-    return held.is_whole() && is_entry_of(held.owner(), guest);
+    return held.is_whole() && (!held.has_owner() || is_entry_of(held.owner(), guest));
   };
   if (known.answered <= known.outdated || std::ranges::any_of(known.list.guests(), is_whole))
     return "";

@@ -84,6 +84,9 @@ void Stager::take_next_step() {
   if (is_open && is_idle && current.state() == DrainRecord::RUNNING &&
       !is_ready(current.staging()) && cluster_.is_polled() && !awaits_holders()) {
     if (planned_round_ != current.staging().round()) return start("planning", &Stager::plan);
+    const auto is_new = [&](const std::string& guest) { return !has(planned_for_, guest); };
+    may_do_better_ = may_do_better_ ||
+                     std::ranges::any_of(cluster_.records.guests_in(as_drain(current)), is_new);
     if (!may_do_better_ || plans_ >= kMaxPlans)
       return start("ending a round of", &Stager::end_round);
     if (now() >= last_result_ + kFirstRetry * (1 << (plans_ - 1)))
@@ -180,6 +183,7 @@ Task<> Stager::store_news() {
 // The ends of a pass ask the ledger for their orders, so the plan is stored before any is given.
 Task<> Stager::plan() {
   const uint32_t round = record().staging().round();
+  std::vector<std::string> guests = cluster_.records.guests_in(as_drain(record()));
   const api::Plan plan = co_await dry_run(cluster_, as_drain(record()), others_(), 0,
                                           visitors_of(cluster_.records, record()));
   const auto is_current = [&](const DrainRecord& staging) {
@@ -191,6 +195,7 @@ Task<> Stager::plan() {
   });
   if (!is_current(record())) co_return;
   plans_ = std::exchange(planned_round_, round) == round ? plans_ + 1 : 1;
+  planned_for_ = std::move(guests);
   results_.clear();
   last_result_ = now();
   may_do_better_ = false;

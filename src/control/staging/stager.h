@@ -51,6 +51,8 @@ class Stager : public std::enable_shared_from_this<Stager> {
   StagedHosts holders_{cluster_};
   SoleTask task_;  // all of the above, so that no two write at once
   uint32_t planned_round_ = 0;
+  std::vector<std::string> planned_for_;  // the guests that its places had then
+
   int plans_ = 0;               // of that round
   bool may_do_better_ = false;  // with another plan
   bool has_just_reviewed_ = false;

@@ -3,8 +3,6 @@
 the old plan. It exits with 0 and calls every guest staged, although the new one is neither staged nor
 named. Control: the first round has ended before the repeat."""
 
-# Open: `stage` exits with 0 without a guest that came to its rack during an earlier round.
-# Breaks: F1 F9
 # Slow: the first round must outlast a guest's move.
 
 from common import ask, lab_up

@@ -56,6 +56,32 @@ class StagingTest : public CoordinatorTest {
   }
 };
 
+TEST_F(StagingTest, ARepeatIsAnsweredOnlyOnceTheRacksHaveItsLowerCap) {
+  test([&]() -> Task<> {
+    api::StageRequest request = staging_of("r1", "r2");
+    co_await hold(request);
+    request.set_cap_bits_per_second(kLowCap / 2);
+    const api::Drain staging = co_await begin(request);
+    EXPECT_EQ(racks_->cap("r1"), kLowCap / 2);
+    EXPECT_EQ(racks_->cap("r2"), kLowCap / 2);
+    racks_->hold_passes = false;
+    co_await until_ready(staging);
+  });
+}
+
+TEST_F(StagingTest, ARoundTakesInTheGuestsThatHaveComeSinceItWasPlanned) {
+  test([&]() -> Task<> {
+    api::StageRequest request = staging_of("r1", "r2");
+    request.add_places("r3");
+    const api::Drain staging = co_await hold(request);
+    co_await racks_->add_guests("r3", 1, kGuest);
+    co_await eventually([&] { return guests_in("r3") > 0; });
+    racks_->hold_passes = false;
+    const api::Staged staged = (co_await until_ready(staging)).staged();
+    EXPECT_EQ(staged.staged_guests(), guests_in("r1") + guests_in("r3"));
+  });
+}
+
 TEST_F(StagingTest, AStagingIsNoDrain) {
   test([&]() -> Task<> {
     const api::Drain staging = co_await stage(staging_of("r1", "r2"));

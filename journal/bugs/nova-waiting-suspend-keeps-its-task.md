@@ -2,7 +2,7 @@
 Cause: stalls. State: fixed.
 
 **Found by.** Reading the code.
-**How it showed.** The order was never carried out, and Nova refused others because of its task. A detachment, which has no task, was lost without a trace.
+**How it showed.** The order was never carried out, and Nova refused others because of its task. A detachment, which has no task, was lost without a trace. A live migration stayed open, with its bindings.
 **What caused it.** A waiting order was only in the memory of nova-compute. [The earlier fix](nova-waiting-order-is-lost-in-a-restart.md) had Nova derive it from the task, which Nova does for few orders.
 **The fix.** The gate keeps a note of each order while it waits. The next nova-compute takes it up, unless the instance has been deleted, reset or built anew.
 **The cost.** While an order waits, its token and arguments are on disk, in a folder that only Nova's user can read.

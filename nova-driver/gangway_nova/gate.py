@@ -51,11 +51,23 @@ class Gate:
 
     def take_up(self, note: str, order: Order) -> None:
         """For an order that was waiting when nova-compute stopped."""
-        if persist(f"check the order {order.name}", order.is_overtaken):
-            return self.waiting.drop(note)
-        entry = getattr(self.manager, order.name).__wrapped__
+        entry, instance = getattr(self.manager, order.name).__wrapped__, order.arguments["instance"]
         noted = _Order(order.name, order.context, order.arguments, entry, note)
-        self._follow_guest(noted, order.arguments["instance"])
+        if order.name == "live_migration":
+            self._begin_migration(noted, instance)
+        elif not persist(f"check the order {order.name}", order.is_overtaken):
+            self._follow_guest(noted, instance)
+        self.waiting.drop(note)
+
+    def _wait(self, order: _Order, instance: objects.Instance) -> bool:
+        """Returns once the instance's moves have ended, and says whether there were any."""
+        note = order.note
+        if not note and order.name not in entries.CALLS and self.is_moving(instance.uuid):
+            note = self.waiting.add(order)
+        was_moving = self.end_moves(instance.uuid)
+        if note:
+            self.waiting.drop(note)
+        return was_moving or bool(note)
 
     def _guard(self, name: str, guard: Callable[[_Order, objects.Instance], Any]) -> None:
         entry = getattr(self.manager, name)
@@ -71,12 +83,7 @@ class Gate:
     def _follow_guest(self, order: _Order, instance: objects.Instance) -> Any:
         if instance.host != self.manager.host or order.arguments.get("recreate"):
             return order.carry_out()  # an evacuation, which Driver checks
-        note = order.note
-        if not note and order.name in entries.ORDERS and self.is_moving(instance.uuid):
-            note = self.waiting.add(order)
-        was_moving = self.end_moves(instance.uuid) or bool(note)
-        if note:
-            self.waiting.drop(note)
+        was_moving = self._wait(order, instance)
         now = history.find_instance(order.context, instance.uuid)
         if not now or not now.host or (now.host == instance.host and not was_moving):
             return order.carry_out()
@@ -109,7 +116,7 @@ class Gate:
         migration = order.arguments["migration"].uuid
         if all(each.status in history.FAILED for each in history.find_migrations(uuid=migration)):
             return _log.warning("Ignoring an order to migrate %s, which has ended", instance.uuid)
-        self.end_moves(instance.uuid)
+        self._wait(order, instance)
         if Records(self.manager, instance.uuid, migration).has_crossed_a_move():
             return self._write_off(instance, migration)
         order.carry_out()

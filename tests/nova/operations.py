@@ -7,6 +7,7 @@ own, and all meet the same fault. faults.py has deletions and evacuations.
 import contextlib
 import itertools
 import os
+import re
 import tempfile
 import threading
 from collections import namedtuple
@@ -160,7 +161,14 @@ class Given:
 
 
 def check_records(server):
-    assert within(90, lambda: not differences(server), rest=5), differences(server)
+    def wrong():
+        found = differences(server)
+        if server.state()[0] == "SHELVED_OFFLOADED":  # Nova 26 leaves each port one binding
+            is_left = lambda party, rows: party.startswith("port ") and len(rows) == 1
+            return {party: pair for party, pair in found.items() if not is_left(party, pair[0])}
+        return found
+
+    assert within(90, lambda: not wrong(), rest=5), wrong()
 
 
 @contextlib.contextmanager
@@ -193,11 +201,16 @@ def start_moves(site, servers):
     ]
 
 
-def count_waiting_orders(site, hosts):
+def all_wait_or_have_failed(site, servers, hosts):
+    """Nova never ends a cold migration whose own destination dies while it claims room."""
+    cold, live = (servers[name].migrations()[-1]["status"] for name in MIGRATIONS)
+    if cold != "error" or live not in ("accepted", "error"):
+        return False
+    casts = len(servers) - len(CALLS + MIGRATIONS) + (live == "accepted")
     notes = lambda host: linux.tool(
         site.lab.host(host).enter, "ls", f"/var/lib/gangway-{host}/orders"
     )
-    return sum(notes(host).count(".json") for host in hosts)
+    return sum(notes(host).count(".json") for host in hosts) == casts
 
 
 @pytest.mark.parametrize("fault, end", FAULTS)
@@ -238,7 +251,8 @@ def test_each_order_takes_effect_and_all_records_agree(site, servers, when, faul
         try:
             judge(name)
         except Exception as error:
-            return f"{name} ({servers[name].id}): {error!r}"
+            say(f"{name} ({servers[name].id}): {error!r}")
+            return name
 
     for_all(prepare, servers)
     with none_runs_twice(servers), ThreadPoolExecutor(len(servers)) as pool:
@@ -251,13 +265,12 @@ def test_each_order_takes_effect_and_all_records_agree(site, servers, when, faul
             hosts = lambda end: {each[f"{end}_compute"] for each in migrations}
             if when != "afterwards":
                 orders = {name: pool.submit(give, name) for name in servers}
-                casts = len(servers) - len(CALLS + MIGRATIONS)
-                need("the orders", lambda: count_waiting_orders(site, hosts("source")) == casts)
+                need("the orders", lambda: all_wait_or_have_failed(site, servers, hosts("source")))
             mends = [strike(site, fault, host) for host in hosts(end)] if fault else []
         for mend in mends:
             mend()
         for move in moves:
-            assert move.end(400) in ((0, 3) if when == "preparing" else (0,))
+            assert move.end(400) in (0, 3)  # 3 if an order has stopped a guest, even after its move
+            assert when == "preparing" or re.search(r"Moved (\d+) of \1 guest", move.text())
         wrong = list(filter(None, for_all(verdict, servers)))
-    say(*wrong)
     assert not wrong

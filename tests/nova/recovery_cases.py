@@ -18,7 +18,7 @@ def nova(tmp_path, monkeypatch):
 # ---- An order that waits while nova-compute restarts
 
 
-def restart_while_it_waits(nova, name, task, **arguments):
+def restart_while_it_waits(nova, name, task, move=None, **arguments):
     waits = threading.Event()
 
     def die():
@@ -26,7 +26,7 @@ def restart_while_it_waits(nova, name, task, **arguments):
         threading.Event().wait()
 
     nova.neutron.bindings["there"] = "INACTIVE"
-    nova.start_with_note(nova.migration("running"))
+    nova.start_with_note(move or nova.migration("running"))
     nova.gangwayd = {"abort": die}
     instance = nova.change(task_state=task)
     in_background(getattr(nova.manager, name), nova.context, instance=instance, **arguments)
@@ -63,6 +63,14 @@ def test_a_waiting_order_is_carried_out_once_after_a_restart(nova, name, task, a
         restart(nova)
         end_move(nova, outcome)
         getattr(nova.own, name).assert_called_once_with(ANY, instance=ANY, **arguments)
+
+
+def test_a_waiting_migration_is_written_off_after_a_restart(nova):
+    move, rival = nova.migration("running"), nova.migration("accepted", "here", "third")
+    nova.neutron.bindings["third"] = "INACTIVE"
+    restart_while_it_waits(nova, "live_migration", "migrating", move, migration=rival)
+    end_move(nova, "moved")
+    assert (nova.status(rival), nova.neutron.bindings) == ("error", {"there": "ACTIVE"})
 
 
 @pytest.mark.parametrize("since", ["reset", "evacuating", "launched"])

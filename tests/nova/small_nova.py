@@ -62,7 +62,7 @@ class Neutron:
 
     def __init__(self):
         self.bindings = {"here": "ACTIVE"}
-        self.port = {"id": "port", "device_id": ANY, "device_owner": "compute:nova"}
+        self.port = {"id": "port", "device_owner": "compute:nova"}
         self.port["revision_number"] = 1
 
     def list_ports(self, **filters):
@@ -100,6 +100,7 @@ class SmallNova:
         self.gangwayd = {}  # each call's reply, or a function that gives it; it fails any other
         self.spawned, self.rests = [], 0
         self._make_database(folder, patch)
+        self.neutron.port["device_id"] = self.uuid
         for name in OF_LIBVIRT:
             patch(LibvirtDriver, name, getattr(self.own, name))
         patch(LibvirtDriver, "list_instance_uuids", lambda _: self.domains)

@@ -134,6 +134,7 @@ TEST_F(CredentialsTest, BadFilesLeaveTheOldOnesInForce) {
   }
 }
 
+#if !__has_feature(undefined_behavior_sanitizer)  // its check of a virtual call opens a pipe
 TEST_F(CredentialsTest, AListThatCouldNotBeOpenedIsTriedAgain) {
   authority_.revoke("c1");
   let_files_be_noticed();
@@ -146,6 +147,7 @@ TEST_F(CredentialsTest, AListThatCouldNotBeOpenedIsTriedAgain) {
   let_files_be_noticed();
   EXPECT_TRUE(host_.is_revoked(control_.identity()));
 }
+#endif
 
 TEST_F(CredentialsTest, HalfALineHidesNoCertificateFromARevocation) {
   const auto issued = [&] { return read_file(scratch_ / "pki/issued.txt"); };

@@ -11,7 +11,7 @@ import tomllib
 from gangway_lab import tables
 from ops import CONTROL, WITH_TRIGGER, Site, execute, judge, within
 
-RACKS = {"control-1": "r01", "control-2": "r02", "control-3": "r03"}
+RACKS = {"control-1": "r01", "control-2": "outside", "control-3": "r03"}
 
 
 class RackedSite(Site):

@@ -4,7 +4,7 @@ told host_after() that it is not. With `control`, the guest runs on.
 """
 
 # Open: a late `after_move` names a host that no longer has the guest.
-# Breaks: B1
+# Breaks: H7
 # Slow: it takes about 30 s.
 
 from rounds_lab import CONTROL

@@ -6,7 +6,7 @@ earlier domain's. In the control the domain is persistent.
 """
 
 # Open: `vm settle` sets aside the TPM's state that it has just required.
-# Breaks: B4
+# Breaks: K1
 
 from faults_lab import Bug, CONTROL, SOURCE, attempt, boot, drain_held, run, runs_on, watch
 from common import confirm_off

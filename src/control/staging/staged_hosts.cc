@@ -92,14 +92,7 @@ Task<> StagedHosts::review(proto::DrainRecord record) {
     request.add_hosts(host);
     request.set_timeout_ms(kHostTimeout / 1ms);
     for (const auto& held : hosts_[host].list.guests()) {
-      const auto& planned = ledger::staged_guest(record.staging(), held.owner().guest());
-      if (is_withdrawn(held.owner())) {
-        *request.add_withdrawn() = held.owner();
-      } else if (planned.destination() != host || !is_entry_of(held.owner(), planned)) {
-        proto::ReviewStaged::Obsolete& obsolete = *request.add_obsolete();
-        obsolete.set_host(host);
-        *obsolete.mutable_owner() = held.owner();
-      }
+      if (is_withdrawn(held.owner())) *request.add_withdrawn() = held.owner();
     }
   }
   Names served;
@@ -135,7 +128,7 @@ std::string StagedHosts::why_not_held(const proto::StagedGuest& guest) const {
   if (!is_current(host) && known.failures > 0)
     return host + " does not say whether it has its pages";
   const auto is_whole = [&](const proto::StagedOnHost::Guest& held) {
-    return held.is_whole() && is_entry_of(held.owner(), guest);
+    return held.is_whole() && (!held.has_owner() || is_entry_of(held.owner(), guest));
   };
   if (known.answered <= known.outdated || std::ranges::any_of(known.list.guests(), is_whole))
     return "";

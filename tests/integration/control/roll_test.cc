@@ -11,6 +11,8 @@ using testing::HasSubstr;
 // Plays `gangway roll`, whose commands and checks all succeed.
 class RollTest : public CoordinatorTest {
  protected:
+  explicit RollTest(int store_members = 1) : CoordinatorTest(store_members) {}
+
   RollApi rolls() { return RollApi(coordinator()); }
 
   Task<> start_client(std::vector<std::string> racks) {
@@ -23,9 +25,7 @@ class RollTest : public CoordinatorTest {
   }
 
   Task<> advance() {
-    while (const auto error = co_await try_await(rolls().advance(next_, "ada"), roll_)) {
-      if (error->kind() != Error::kUnknown || ++repeats_ > kMaxRepeats) throw Error(*error);
-    }
+    roll_ = co_await rolls().advance(next_, "ada");
     next_.clear_outcomes();
     for (const Roll::Rack& rack : roll_.racks()) {
       if (rack.name() == roll_.run_now()) {
@@ -46,8 +46,6 @@ class RollTest : public CoordinatorTest {
   }
 
   const std::vector<std::string> all_ = {"r1", "r2", "r3"};
-  static constexpr int kMaxRepeats = 3;  // after a 503, in all; the real client has no limit
-  int repeats_ = 0;
   api::RollRequest request_;
   api::AdvanceRoll next_;
   Roll roll_;
@@ -270,6 +268,60 @@ TEST_P(LateShutdownTest, ItHoldsItsRackOnceTheRollHasSeenIt) {
   });
 }
 
+TEST_F(RollTest, AHostThatIsSilentAfterTheCommandHoldsItsRackUntilItAnswers) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    co_await go_away("r3-h02");
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "r3-h02 does not answer");
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+    racks_->set_away("r3-h02", false);
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+TEST_F(RollTest, AShutdownThatIsScheduledDuringTheCheckHoldsItsRack) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (roll_.racks(0).step() != Roll::Rack::CHECKING) co_await advance();
+    racks_->going_down.insert("r3-h02");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.stopped_because(), "r3: r3-h02 is about to go down");
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+  });
+}
+
+class SecondControlHostTest : public RollTest {
+ protected:
+  SecondControlHostTest() : RollTest(3) {}
+};
+
+TEST_F(SecondControlHostTest, ItsScheduledShutdownHoldsItsRack) {
+  test([&]() -> Task<> {
+    const Settings settings{.system_root = store_.disk(1) / "system"};
+    create_directories(Path(settings.system_root) / "run/systemd/shutdown/scheduled");
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));
+    control.set_rack("r3");
+    control.set_boot_id("old");
+    auto& network =
+        StoreCluster::forever<net::Network>(store_.credentials(1), control.address(), kTimeout);
+    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(1));
+    auto& election = StoreCluster::forever<ledger::Election>(ledger, proto::CoordinatorRecord());
+    StoreCluster::forever<Coordinator>(network, ledger, election, settings);
+    network.listen();
+    co_await store_.put(coordinator().records().settings.key("c1"), control.SerializeAsString());
+    co_await start_client(std::vector(1, all_[2]));
+    for (; roll_.state() == Roll::RUNNING; co_await sleep(10ms)) {
+      co_await advance();
+      if (roll_.racks(0).waiting_for() == "c1 has not rebooted") break;
+    }
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+  });
+}
+
 class ControlHostRollTest : public RollTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(InEitherSpelling, ControlHostRollTest, testing::Bool());
 
@@ -324,6 +376,18 @@ TEST_F(RollTest, AFailedCommandCountsAsWorkAndAPauseDoesNotCountAsDraining) {
     co_await advance_to_the_end();
     EXPECT_LT(roll_.racks(0).drain_seconds(), ended.elapsed_seconds() - 0.15);
     EXPECT_GT(roll_.racks(0).work_seconds(), 0.15);
+  });
+}
+
+TEST_F(RollTest, ARepeatCountsTheWaitForHostsSoFar) {
+  test([&]() -> Task<> {
+    request_.set_await_reboot(true);
+    co_await start_client(std::vector(1, all_[2]));
+    while (roll_.racks(0).step() != Roll::Rack::BOOTING) co_await advance();
+    const double before = roll_.racks(0).work_seconds();
+    co_await sleep(200ms);  // the length of that wait
+    co_await start_client(std::vector(1, all_[2]));
+    EXPECT_GT(roll_.racks(0).work_seconds(), before + 0.19);
   });
 }
 

@@ -186,7 +186,7 @@ TEST_F(StoreQuorumTest, AMemberWhoseRecordIsAnotherMachinesMayBeInAnyRack) {
     const auto put_record_of = [&](std::string member_address) -> Task<> {
       proto::ControlSettings control;
       control.set_address(store_.address(21001));
-      control.set_rack("elsewhere");
+      control.set_rack("outside");
       control.set_member_address(member_address);
       co_await store_.put(coordinator().records().settings.key("c2"), control.SerializeAsString());
       co_await coordinator().catch_up();
@@ -211,10 +211,20 @@ TEST_F(StoreQuorumTest, TheLastControlDaemonMayBeInAnyRackIfItNamesNone) {
 TEST_F(StoreQuorumTest, TheRackOfTheLastControlDaemonThatAnswersIsNeeded) {
   settings_.rack = "r3";
   test([&]() -> Task<> {
-    co_await put_control_host("c1", "elsewhere");
-    co_await put_control_host("c2", "elsewhere");
+    co_await put_control_host("c1", "outside");
+    co_await put_control_host("c2", "outside");
     co_await eventually([&] { return coordinator().records().settings.all().size() == 3; });
     co_await expect_refusal("r3");
+  });
+}
+
+TEST_F(StoreQuorumTest, AControlHostWhoseRackIsUnknownMayBeInAny) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "r3");
+    co_await put_control_host("c2", "row-b");
+    co_await expect_refusal("r3");
+    co_await put_control_host("c2", "outside");
+    EXPECT_TRUE((co_await drain("r3")).safe_to_switch_off());
   });
 }
 
@@ -257,6 +267,42 @@ TEST_F(StoreQuorumTest, AMemberIsNotCountedOnWhileARollsCommandRunsInItsRack) {
     racks_->start_domain("r2-h01", "web", 1, kGuest);
     co_await eventually([&] { return guests_in("r2") == 1; });
     co_await expect_refusal("r3");
+  });
+}
+
+TEST_F(StoreQuorumTest, ARackWhoseHostsAreForgottenStillHoldsItsControlHost) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));
+    control.set_rack("r9");
+    control.set_boot_id("old");
+    proto::HostRecord last;
+    last.set_name("r9-h01");
+    last.set_rack("r9");
+    last.set_boot_id("old");
+    const auto& hosts = control_->ledger.hosts;
+    const etcd::Transaction place{
+        .writes = {{coordinator().records().settings.key("c1"), control.SerializeAsString()},
+                   {hosts.key("c1"), std::nullopt},
+                   {hosts.key(last.name()), last.SerializeAsString()}}};
+    co_await store_.etcd().transact(place, kTimeout);
+    RollApi rolls(coordinator());
+    api::RollRequest request;
+    request.add_racks("r9");
+    request.set_runner(7);
+    request.set_await_reboot(true);
+    api::AdvanceRoll next;
+    next.set_id((co_await rolls.start(request, "ada")).id());
+    next.set_runner(7);
+    while ((co_await rolls.advance(next, "ada")).run_now().empty()) co_await sleep(10ms);
+    const etcd::Transaction forget{.writes = {{hosts.key(last.name()), std::nullopt}}};
+    co_await store_.etcd().transact(forget, kTimeout);
+    co_await coordinator().catch_up();
+    next.add_outcomes()->set_rack("r9");
+    next.mutable_outcomes(0)->set_step(api::Roll::Rack::RUNNING);
+    EXPECT_EQ((co_await rolls.advance(next, "ada")).racks(0).waiting_for(), "c1 has not rebooted");
+    co_await expect_refusal("c2");
   });
 }
 

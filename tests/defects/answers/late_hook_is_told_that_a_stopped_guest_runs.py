@@ -3,8 +3,6 @@ the daemon returns, its `after_move` is told that the guest is on that host, alt
 told host_after() that it is not. With `control`, the guest runs on.
 """
 
-# Open: a late `after_move` names a host that no longer has the guest.
-# Breaks: H7
 # Slow: it takes about 30 s.
 
 from rounds_lab import CONTROL

@@ -5,9 +5,6 @@ A device's digest is kept for ten minutes, by its number alone, and a move takes
 With `control` there is no dry run, and the drain refuses.
 """
 
-# Open: a move trusts the digest that a dry run has taken of a block device.
-# Breaks: B1
-
 import os
 import subprocess
 

@@ -5,9 +5,6 @@ define_saved() calls set_left_state_aside() whatever the request says. In the co
 definition too.
 """
 
-# Open: `vm settle --accept-state` sets aside the state that it has offered.
-# Breaks: B1
-
 import libvirt
 from ownership_lab import Bug, CONTROL, run
 from settle_lab import THIRD, UUID, lose_source, settle

@@ -5,9 +5,6 @@ require_state() passes a source that has kept its spare copy's state, but only d
 back, and change_own() does not. In the control `vm settle` defines the domain.
 """
 
-# Open: `vm settle` does not put a spare copy's TPM back if the source has a definition.
-# Breaks: K1
-
 from faults_lab import Bug, CONTROL, SOURCE, attempt, drain_held, run, watch
 from domains import Fleet, TPM, xml
 from harness import wait_for

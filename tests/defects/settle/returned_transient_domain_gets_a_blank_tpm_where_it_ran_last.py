@@ -5,9 +5,6 @@ returns. define_saved() passes that host because it has the state, and then sets
 earlier domain's. In the control the domain is persistent.
 """
 
-# Open: `vm settle` sets aside the TPM's state that it has just required.
-# Breaks: K1
-
 from faults_lab import Bug, CONTROL, SOURCE, attempt, boot, drain_held, run, runs_on, watch
 from common import confirm_off
 from domains import Fleet, TPM, disk, xml

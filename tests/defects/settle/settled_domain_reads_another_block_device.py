@@ -5,9 +5,6 @@ need is `optional`, which is_about_files() keeps out of a verdict. So the settle
 image's blocks. In the control the copy is true.
 """
 
-# Open: `vm settle` does not compare a base image that is a block device.
-# Breaks: B1
-
 import subprocess
 
 from faults_lab import Bug, CONTROL, SOURCE, THIRD, attempt, drain_held, last_error, run, starts

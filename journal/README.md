@@ -152,6 +152,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
 | [check-of-0.2.0.md](check-of-0.2.0.md) | An independent, partial check of 0.2.0's promises, and the bugs that it found |
+| [check-of-rolls-and-the-year.md](check-of-rolls-and-the-year.md) | What did the year and the checker find at `5a4d5427`? |
 | [cost-of-protocol-8.md](cost-of-protocol-8.md) | What the fixes since 0.2.0 cost the main job |
 | [record-of-protocol-8.md](record-of-protocol-8.md) | The record of protocol 8, against each promise |
 | [review-of-tests-of-protocol-8.md](review-of-tests-of-protocol-8.md) | Are the tests that changed with protocol 8 as strict as before? |

@@ -151,6 +151,9 @@ An independent review got the same crash in 5 of 10 runs with plain `virsh migra
 The three tests that destroy a domain in that phase no longer need libvirtd's answer, or libvirtd afterwards. One of them waits for its drain only while libvirtd lives. Otherwise they demand the same of Gangway, and each passes when the crash is forced.
 `tests/maintenance` and `tests/libvirt/all-faults`, which CI does not run, can still meet that crash.
 
+`hook_waits_for_a_full_disk` met it later, and failed. A source now asks libvirt before it settles a move, so its `after_move` hook waits for libvirtd, and nothing in the lab restarted that.
+Both scripts of that hook now restart a libvirtd 9.0 that has crashed, as systemd would. Each passes when libvirtd is killed there. Neither shows any longer that the hook runs without libvirtd, which it does not.
+
 ## Daemons that shut down unasked
 
 Two tests each failed once in a full run, because a process had ended cleanly, as after a SIGTERM. Neither Gangway nor the lab sends those processes one.
@@ -259,4 +262,4 @@ The test now sends the same calls on all 30 connections at once. Its assertions 
 ## A status that lasts milliseconds
 
 Two scripts polled for libvirt's first status of an arrival, and then stopped libvirtd. One of them missed that moment once. `strace` now stops libvirtd as it renames that file, and eight runs of eight passed beside a full build.
-`check_of_the_hook_kills_a_starting_libvirtd` still polls for its moment.
+In `check_of_the_hook_kills_a_starting_libvirtd` it holds libvirtd in the write of its pid file. That script fails if the daemon signals without looking.

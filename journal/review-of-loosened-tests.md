@@ -43,3 +43,22 @@ The other changes are as strict or stricter. The test of slow storage now gives 
 "Not `SKIPPED`" is the only sign of a wrong age of a handover, so that test is as strict. The PID namespace changed no assertion.
 
 After this review the flood was changed to 30 connections at once, each with all 40 calls, and `GANGWAY_HOST` got its old wording and an open script. Neither has had a second review.
+
+## Changed since, and not yet reviewed
+
+| test | now |
+|---|---|
+| `abort_without_a_daemon()` | `test_a_saved_copy_runs_on…` kills after the state is saved. The same QEMU must run once the daemon is back, also beside a namesake |
+| `destroy_in_its_move()` | It excuses only libvirt 9.0 |
+| `test_a_maintenance_window` | Four commits alone. Its guests fill their destinations, so none can be redirected. A sign of a slow host would not do: a move may also leave a host for its measured speed, which no report shows |
+| `test_a_domain_that_has_run_elsewhere_never_returns…` | Status 3, with both domains down. Neither has autostart, so there was no race. If the power returns only after the drain, that gives up after two minutes, which is another case |
+| `roll_test.cc` | No repeat. It passed three times of three on busy cores. Why the watch once lagged is still unknown |
+| Refusals by a started QEMU | `dry_run_misses_a_refusal_by_qemu.py`, which is open |
+| `control_host_in_a_rack_passes_the_cap.py` | With `planted/leave-a-control-host-uncharged.patch` it saw the export (1.39 times the cap), but **not the uncharged calls** (0.89 to 0.91). So it now also sends 8 Mbps of requests: 1.06 with that bug, and 0.90 without. In three overloaded runs the export did not cross the uplink at all, probably since the coordinator had changed |
+| The checker's drains of a control host's rack | The lowest cap that is accepted, and a tenth. Those racks have no guests, so it still does not bind |
+| `hung_source_libvirtd…` | A handover without the mount is the defect. That change has not been run |
+| The lab's audit | A lasting fault excuses only a guest of its own host, or one that is moving or has no process. One control host's excuses none |
+| The checker's pauses | 0.25 s of slack in `verdicts/`, for 1 s |
+
+**An idle host's CPU is still bounded only in the campaigns.** On busy cores it was 0.46% over 65 s, but 0.55% in the first 15 s, which are all that CI measures. The limit is 0.5%.
+These excuses stay too: the 5 s for a pause in `check`, which CI runs; a drain's extra minute to give up; a drain that the lab gave up; and ThreadSanitizer's for `prepare_root`.

@@ -34,7 +34,7 @@ active disk has. That was tried with raw, qcow2, a backing file, read-only disks
   in a burst, and was not timed.
 - **The measure of the hosts' memory is too noisy for its limit,** and seed 22 objects. It is taken 15 s after a drain, but the allocator needs about 80 s. The limit was left as it is.
   After 100 drains and 100 s of rest, two daemons had 12 and 17 MB. Two that had seen only two drains had 9 and 12 MB.
-- The store keeps one small key for every drain that it has forgotten, for ever.
+- The store keeps one small key for every drain that it has forgotten, for ever, and [the definition of every domain that it has moved](check-of-rolls-and-the-year.md).
 - The dry run does not foretell that a suspended domain will be refused. A disk that is plugged into such a domain would probably hide its inactive ones, and QEMU would crash. That was not tried.
 - If every replica of an image is lost, `gangway events` says `restored`, and has no event for the failure that follows. `vm list` is right.
 

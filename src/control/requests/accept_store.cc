@@ -30,14 +30,6 @@ bool is_after_loss(const ClusterView& cluster) {
   return !witnesses.empty() && std::ranges::none_of(cluster.ledger.hosts.all(), trusts_it);
 }
 
-// Whether an administrator has started it in the restored store. A backup's roll starts drains too.
-bool is_newly_ordered(const Records& records, const proto::DrainRecord& drain) {
-  const etcd::Revision restored_at = records.ledger.former.revision(ledger::kRestoredAt);
-  const auto has_gone_on = [&](const auto& roll) { return roll.second.revision > restored_at; };
-  return ledger::is_restored(records.ledger) && drain.started_after() >= restored_at &&
-         std::ranges::none_of(records.rolls.all(), has_gone_on);
-}
-
 // They may have ended long ago, and their racks be in service again.
 Task<> cancel_drains_and_stagings(ClusterView& cluster, std::string actor) {
   const auto& drains = cluster.ledger.drains;
@@ -47,8 +39,7 @@ Task<> cancel_drains_and_stagings(ClusterView& cluster, std::string actor) {
     co_await cluster.term.change([&](etcd::Transaction& transaction) {
       auto [drain, revision] = value_at(drains.all(), id);
       if (revision != 0 && drain.state() != proto::DrainRecord::FINISHED &&
-          drain.state() != proto::DrainRecord::CANCELLING &&
-          !is_newly_ordered(cluster.records, drain)) {
+          drain.state() != proto::DrainRecord::CANCELLING) {
         drain.set_state(proto::DrainRecord::CANCELLING);
         drains.put(transaction, id, revision, drain);
       }

@@ -6,8 +6,6 @@ drain is cancelled, and the manual has the cordons checked only afterwards. But 
 spares this one. With `control`, no drain is ordered until r02 has been cordoned again.
 """
 
-# Open: a restored store takes drains before it is accepted, and runs them before its cordons are checked.
-# Breaks: E3 G2
 # Slow: it takes about 30 s.
 
 from restore_lab import Bug, IS_CONTROL, Site, await_marks_of, run, within

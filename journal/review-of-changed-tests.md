@@ -80,3 +80,39 @@ No new test of CI was found to depend on the machine's speed.
 In the code, one rare wrong answer was found. A count of resends judges by the hosts that are uncordoned at the drain's end.
 So it can be called exact though it is short: if a rack's only uncordoned host lost power, the source restarted too, and a neighbour was then uncordoned.
 No new test runs real daemons in such a rack.
+
+## From 8e736679 to f9745a79
+
+This review was by reading alone. No seed was changed. Files that only gained tests are left out.
+
+| change | as strict as before? | was the old check wrong? |
+|---|---|---|
+| Two scripts of `after_move` restart a libvirtd 9.0 that has crashed | **No.** After that crash they demanded the hook without libvirtd. They now fail if a newer one crashes, which is stricter | No: the daemon changed. It breaks no promise, since H7 names no time. But no test forces the case of a hook that waits for libvirtd |
+| `finished_drains_inactive_domains_change` reads `left_inactive` | **No.** It now demands the change of `inactive_domains` that it had forbidden | By the words of E11 it was right. The promise list exempts that field, and a list that never changes now exists |
+| `StagingWithLittleRoom.*` became four tests of `Staging` | Stricter: no page may cross twice. No test repeats a round at the limit of the *disk* any more, or counts a staging's resends without its source | Yes. Two demanded that pages cross twice |
+| `Index.ForgetsOnly…` is gone | Its code is gone too | |
+| `replica_enters_a_rack_after_its_cordon` is slow, and no longer open | Yes. `ACordonWithdrawsTheOrder…` has the case for CI | |
+| `test_a_maintenance_window` has full destinations | Stricter: it allows no redirect | It was too lax |
+| `test_what_only_the_open_files_show…` spoils the base in its hook | Yes, with the same assertions | Its case no longer reached the move |
+| `test_a_stranded_domain…` and `advised_definition_loses_its_autostart` use `--accept-state` | The first is stricter, and the second the same | Yes. A definition passed for evidence of a TPM's state |
+| `test_libvirt_faults` lists the hosts of the boots | Yes. A second boot must be on the host that lost power. The domain may then move on | It judged the last host, not that of the boot |
+| `test_qemu`, `test_roll`, `test_nova`, `RollTest`, `deletion_reaches_no_host`, `hung_source_libvirtd…`, `control_host_in_a_rack…`, the small Neutron | Stricter. `test_nova` counts Nova's repair as part of the outage, so a slow repair would excuse a stall | They were too lax |
+| `check_of_the_hook…` holds libvirtd with strace; `CopyComparisonTest` shares its steps | Yes | The first had a race in its set-up |
+| Control hosts stand `outside` in `StoreQuorumTest`, `replaced_control_host_hides…` and the package's check | Yes. An unknown rack now counts as any, so the old names would give refusals for another reason | Not at the time |
+| The audit excuses a guest only for a lasting fault of a host that it may need | Stricter | Yes. One dead daemon excused every guest |
+| The checker: a pause's slack, F8, E9, the lowest cap of a control host's rack | Stricter or the same. E9 takes hosts as well as racks | Too lax, or blind to `vm move` and returns |
+| The checker: E4 expects 3 if a domain is down or a definition stayed | Yes. It still demands one status, the manual's | Yes |
+| The checker excuses the QEMU that awaits a `virsh migrate` whose source lost power | A new excuse, and a narrow one. Four near misses are tested | Yes. That process is libvirt's own |
+| The checker: A8 counts faults from a staging's start; F12 spares a client that it killed; stagings have their own rules | The same for every older record. A fault in a staging excuses all of its drain's resends, unless M5 applies | It had no such records |
+| The year: a host that is off is safe only with `--stays-off` | Yes. It checks both answers | Yes, by the manual |
+| The year: saved definitions and stalls have their own bounds | Looser for definitions, which may grow by one for each moved domain | Yes. They are kept until they are pruned |
+| `check-layers` lets `whereabouts.cc` read the cached inventory | One more exception, of the same kind as the others | |
+
+Four earlier changes, since `67402373`, had no review:
+
+| change | as strict as before? | was the old check wrong? |
+|---|---|---|
+| `settled_domain_gets_an_old_tpm` demands two more refusals | Stricter | Yes. It demanded success with a blank TPM |
+| `kill_libvirtd_in_prepare()` stops libvirtd with strace | Yes. It asserts the same moment | Its set-up was a race |
+| `nova_test.cc` uncordons before it expects a drain to be forgotten, and waits for its cache. An expected failure became a test of traits | Yes. The rest only adds | Yes. A drain is now kept for as long as its cordon |
+| `cordons_test.cc` models reboots | Stricter. Its two earlier starting states stay, and a third has one roll alone | It lacked that case |

@@ -215,8 +215,10 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
   if (!status.ok()) throw failure(status.message().ToString());
   // Protobuf drops it, and an empty list often stands for every rack or guest.
-  if (has_null_in_list(Parsed::parse(text, nullptr, /*allow_exceptions=*/false)))
-    throw failure("a list has a null");
+  if (text.find("null") == std::string_view::npos) return;
+  const Parsed parsed = Parsed::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (parsed.is_discarded()) throw failure("it has single quotes, a spare comma or the like");
+  if (has_null_in_list(parsed)) throw failure("a list has a null");
 }
 
 }  // namespace gangway

@@ -44,7 +44,9 @@ class Peer:
 
     def __init__(self, lab, name, host, version=None):
         port = json.loads(lab.layout.description.read_text())["ports"]["host"]
-        plain = socket.create_connection((lab.hosts()[host]["address"], port), timeout=120)
+        address = lab.hosts()[host]["address"]
+        assert address.startswith("127."), f"from here, {address} is not the lab's"
+        plain = socket.create_connection((address, port), timeout=120)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._greet(tls_context(lab, name).wrap_socket(plain), version)
 

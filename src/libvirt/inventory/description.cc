@@ -101,7 +101,7 @@ void read_labels(pugi::xml_node domain, proto::GuestDefinition& definition) {
   const bool valid = flaw.empty();
   definition.set_tenant(valid ? tenant_of(domain, labels) : definition.libvirt().uuid());
   definition.set_isolated(!valid || labels.attribute("isolated").as_bool());
-  definition.set_group(valid ? labels.attribute("group").value() : "");
+  definition.set_group(are_valid(domain, labels) ? labels.attribute("group").value() : "");
   if (!valid) definition.mutable_libvirt()->set_obstacle(flaw);
 }
 

@@ -47,6 +47,12 @@ TEST(Description, WrongLabelsIsolateTheDomain) {
   }
 }
 
+TEST(Description, AnUnknownLabelIsNamedAndLeavesTheGroup) {
+  const auto guest = read(labels("group='g' note='x'"));
+  EXPECT_EQ(guest.group(), "g");
+  EXPECT_THAT(guest.libvirt().obstacle(), HasSubstr("`note`"));
+}
+
 TEST(Description, RelabellingKeepsWhatItDoesNotName) {
   proto::LabelDomain change;
   change.set_group("");

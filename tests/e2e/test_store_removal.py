@@ -143,15 +143,16 @@ def test_the_store_is_rebuilt_without_a_member_that_obstructs_its_removal(lab):
         subprocess.run([*command, "--initial-advertise-peer-urls", urls[host]], check=True)
     lab.command("undo")
 
-    def hosts_follow():
+    def is_accepted():
         now = json.loads(lab.gangway("status", "--json").stdout)
         if now["disputes"]:
             lab.gangway("store", "accept", now["store_id"])
-        return drain.poll() is not None
+        return now["disputes"]
 
     wait_for(lambda: healthy(lab) == set(survivors))
     check_is_cut_off(lab, gone, survivors[0])
     assert lab.vms().keys() == guests.keys()
+    wait_for(is_accepted)
     drain = lab.start_drain("r01")
-    wait_for(hosts_follow)
+    wait_for(lambda: drain.poll() is not None)
     assert drain.returncode == 0

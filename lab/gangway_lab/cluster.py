@@ -254,6 +254,6 @@ class Cluster:
             for first in range(0, len(names), 16):
                 batch = names[first : first + 16]
                 stopped = set(self.migrator_processes(batch)).intersection(pids)
-                processes.send(stopped, signal.SIGSTOP)
+                processes.freeze(list(stopped))
                 linux.in_parallel(lambda name: self.disks[name].take_snapshot(), batch)
                 processes.send(stopped, signal.SIGCONT)

@@ -153,6 +153,7 @@ The three tests that destroy a domain in that phase no longer need libvirtd's an
 
 `hook_waits_for_a_full_disk` met it later, and failed. A source now asks libvirt before it settles a move, so its `after_move` hook waits for libvirtd, and nothing in the lab restarted that.
 Both scripts of that hook now restart a libvirtd 9.0 that has crashed, as systemd would. Each passes when libvirtd is killed there. Neither shows any longer that the hook runs without libvirtd, which it does not.
+`test_the_second_hook_of_a_domain_that_died_with_libvirtd…` forces that case: the host is not safe, and the hook runs once libvirtd is back.
 
 ## Daemons that shut down unasked
 

@@ -10,7 +10,7 @@ from domains import Fleet
 from gangway_lab import processes
 from harness import needs_root, wait_for
 from test_domain_arrivals import drain_held, start
-from virt import Copy, has_loaded, is_held_on, libvirtd_of
+from virt import Copy, has_loaded, is_held_on, libvirtd_of, qemu_processes
 
 pytestmark = needs_root
 
@@ -64,6 +64,22 @@ def test_the_second_hook_runs_even_if_the_daemon_died_after_the_first(lab):
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     assert {f"web moved {fleet.running()['web']}", f"web stayed {SOURCE}"} == set(records())
+
+
+@pytest.mark.long
+def test_the_second_hook_of_a_domain_that_died_with_libvirtd_runs_when_that_is_back(lab):
+    fleet, records = with_hooks(lab, ["web"], gate_in(lab))
+    drain = lab.start_drain("r01")
+    wait_for((lab.folder / "at-gate-web").exists)
+    lab.command("strike", "kill-libvirtd", SOURCE)
+    processes.kill(list(qemu_processes(lab, "web")))
+    (lab.folder / "open").touch()
+    wait_for(lambda: "aborted: " in fleet.log(SOURCE))
+    lab.gangway("drains", "report", status=3)
+    lab.command("undo", "kill-libvirtd")
+    drain.wait(300)
+    fleet.drain("r01")
+    assert set(records()) == {"web stopped"}
 
 
 @pytest.mark.long

@@ -12,6 +12,8 @@ using google::protobuf::Message;
 using Field = google::protobuf::FieldDescriptor;
 using Reflection = google::protobuf::Reflection;
 
+constexpr int kMaxDepth = 100;
+
 bool is_list(const Field* field) {  // of messages
   return field != nullptr && field->is_repeated() && !field->is_map() &&
          field->message_type() != nullptr;
@@ -216,9 +218,20 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
   if (!status.ok()) throw failure(status.message().ToString());
   // Protobuf drops it, and an empty list often stands for every rack or guest.
   if (text.find("null") == std::string_view::npos) return;
-  const Parsed parsed = Parsed::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto keeps = [&](int depth, Parsed::parse_event_t, const Parsed&) {
+    if (depth > kMaxDepth) throw failure("it is nested too deeply");
+    return true;
+  };
+  const Parsed parsed = Parsed::parse(text, keeps, /*allow_exceptions=*/false);
   if (parsed.is_discarded()) throw failure("it has single quotes, a spare comma or the like");
   if (has_null_in_list(parsed)) throw failure("a list has a null");
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const Field* field = message.GetDescriptor()->field(i);
+    for (const std::string& name : {field->name(), field->json_name()}) {
+      if (field->is_repeated() && parsed.contains(name) && parsed.at(name).is_null())
+        throw failure(fmt::format("`{}` is null; give a list, or leave it out", name));
+    }
+  }
 }
 
 }  // namespace gangway

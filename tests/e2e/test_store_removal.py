@@ -143,16 +143,18 @@ def test_the_store_is_rebuilt_without_a_member_that_obstructs_its_removal(lab):
         subprocess.run([*command, "--initial-advertise-peer-urls", urls[host]], check=True)
     lab.command("undo")
 
-    def is_accepted():
+    accepted = []
+
+    def hosts_follow():
         now = json.loads(lab.gangway("status", "--json").stdout)
         if now["disputes"]:
-            lab.gangway("store", "accept", now["store_id"])
-        return now["disputes"]
+            accepted.append(lab.gangway("store", "accept", now["store_id"]))
+        return accepted and not now["disputes"] and all(host["live"] for host in now["hosts"])
 
     wait_for(lambda: healthy(lab) == set(survivors))
     check_is_cut_off(lab, gone, survivors[0])
     assert lab.vms().keys() == guests.keys()
-    wait_for(is_accepted)
+    wait_for(hosts_follow)
     drain = lab.start_drain("r01")
     wait_for(lambda: drain.poll() is not None)
     assert drain.returncode == 0

@@ -3,9 +3,6 @@ forbids. A null in a list is refused, but one in place of the list is read as an
 "any". So a prune for some guests deletes every guest's image, and a drain sends its guests wherever it
 likes. Control: the null is inside the list."""
 
-# Open: a null in place of a list is accepted.
-# Breaks: F9
-
 import time
 
 from common import lab_up

@@ -2,9 +2,6 @@
 does not know, so it is not moved. But `read_labels()` then drops its valid `group` too. So a drain puts
 db-2 on db-1's host and exits with 0, with no word of db-1. Control: db-1 has no other attribute."""
 
-# Open: a domain with a flawed label does not count for its group's rules.
-# Breaks: E12
-
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, libvirt, site, wait_for
 
 

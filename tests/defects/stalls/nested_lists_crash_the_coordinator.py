@@ -2,9 +2,6 @@
 and `has_null_in_list()` then recurses until the coordinator's stack overflows.
 Control: they are 90 deep."""
 
-# Open: deeply nested lists in a request crash the coordinator.
-# Breaks: F12
-
 import http.client
 
 from common import ask, lab_up
@@ -21,7 +18,7 @@ def case():
         name = ask(lab, "status")["coordinator"]
         pid = lab.hosts()[name]["pid"]
         assert processes.arguments(pid)
-        body = '{"places": ["r01"], "to": ' + "[" * DEPTH + "]" * DEPTH + "}"
+        body = '{"places": ["r01"], "to": ' + "[" * DEPTH + "null" + "]" * DEPTH + "}"
         try:
             return False, f"the reply is {Api(lab).status('POST /v1/plans', body)}"
         except (OSError, http.client.HTTPException):

@@ -410,6 +410,15 @@ TEST_F(NovaTest, KnownIssuePlansIgnoreSoftGroups) {
   });
 }
 
+TEST_F(NovaTest, KnownIssueADryRunPlansForAHostThatTheSchedulerRefuses) {
+  test(1, [&]() -> Task<> {
+    refusing_ = {in_nova(kFirst), in_nova(kSecond)};
+    const std::string fate = *(co_await plan()).begin();
+    const bool is_planned = fate == kFirst || fate == kSecond;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_planned), "is_planned");
+  });
+}
+
 TEST_F(NovaTest, PlansKeepToTheTraitsOfAFlavor) {
   test(2, [&]() -> Task<> {
     using testing::Each;

@@ -22,12 +22,12 @@ PANIC, ARM_WATCHDOG, EJECT_DIMM = ("ba0505ee", 1), ("ba4304ee", 15), ("ba140aee"
 class Guest:
     """A domain whose boot sector polls its second sector, and carries out one order from there."""
 
-    def __init__(self, fleet, name, order=POWER_OFF, more="", devices=""):
+    def __init__(self, fleet, name, order=POWER_OFF, more="", devices="", halts=True):
         lab = fleet.lab
         self.name, self._fleet, self._order = name, fleet, order[1]
         code = (
             "31c08ed88ec0"  # xor ax, ax; mov ds, ax; mov es, ax
-            "fbf4"  # again: sti; hlt
+            f"fb{'f4' if halts else '90'}"  # again: sti; hlt or nop
             "b80102bb007eb90200ba8000cd13"  # read the second sector to 0x7e00
             "31f68736007e85f674e6"  # take its first word into si, and leave 0; jz again
             "b80103cd13"  # write the sector back

@@ -212,6 +212,20 @@ Task<> Settlement::check_definition_lasts() {
   }
 }
 
+// A store that does not know a move may have the definition of an earlier one. An end that still
+// has the domain has the move's own, and is about to undefine that.
+Task<> Settlement::check_no_later_definition() {
+  proto::DefineDomain question = order;
+  question.mutable_award()->set_as_it_is(true);
+  for (const UnsettledMove& move : moves) {
+    const Names ends{move.record.source(), move.record.destination()};
+    for (const std::string& end : ends) {
+      if (move.kind == kUnknown && file_on(end, move.record) != nullptr)
+        co_await call_host(cluster, end, question);
+    }
+  }
+}
+
 // Has the keeper try all that it will have to do.
 Task<> Settlement::check_keeper() {
   const proto::GuestDefinition& domain = moves.back().record.domain().definition();
@@ -253,6 +267,7 @@ Task<> Settlement::check_keeper() {
   order.set_only_check(true);
   order.set_state(state_to_require());
   co_await call_host(cluster, keeper, order);
+  if (award.defines() && !listing.domains.contains(uuid)) co_await check_no_later_definition();
 }
 
 Task<> Settlement::write(std::string actor) {

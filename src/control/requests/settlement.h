@@ -31,6 +31,7 @@ struct Settlement {
   proto::DefineDomain::State state_to_require() const;
   void check_former_keepers() const;
   void check_no_rival() const;
+  Task<> check_no_later_definition();
   Task<> check_storage();
   Task<> check_definition_lasts();
   Task<> check_keeper();

@@ -26,6 +26,7 @@ struct Settling {
   std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
   void name_disks(pugi::xml_node domain) const;
   void require_own_state(const DomainHandle& own) const;
+  void require_same_as_saved(const DomainHandle& own) const;
   void keep_as_it_is(const DomainHandle& own) const;
   void change_own(const DomainHandle& own) const;
   void require_named_parts(pugi::xml_node domain) const;
@@ -97,6 +98,18 @@ void Settling::require_own_state(const DomainHandle& own) const {
   require_state(versions_of(own).last_child(), request, host);
   if (request.has_saved() && request.state() == proto::DefineDomain::SHARED_STORAGE)
     require_state(parse_foreign_xml(unpack_xml(request.saved())).first_child(), request, host);
+}
+
+void Settling::require_same_as_saved(const DomainHandle& own) const {
+  if (!own || is_placeholder(virDomainGetName(own.get()))) return;
+  const unsigned flags = (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE : 0) | VIR_DOMAIN_XML_SECURE |
+                         VIR_DOMAIN_XML_MIGRATABLE;
+  if (xml_of(own, flags) == unpack_xml(request.saved())) return;
+  throw Error(Error::kConflict,
+              "the store's definition of {0} differs from the one on {1}, and may be from an "
+              "earlier move; settle it on {1}, "
+              "or first copy that one with `virsh dumpxml` and `virsh define`",
+              guest, host);
 }
 
 // The other hosts are about to undefine the domain, so this one must have all that they have.
@@ -177,6 +190,8 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
                        const std::string& host, const Allowed& allowed) {
   const Settling settling{connection, request, host, allowed};
   const DomainHandle own = find_domain(connection, settling.uuid);
+  if (request.award().as_it_is() && request.award().defines())
+    return settling.require_same_as_saved(own);
   proto::LibvirtDomain here = request.definition().libvirt();
   if (own) here.set_name(virDomainGetName(own.get()));
   if (own && check(virDomainIsActive(own.get())) != 0 && !has_process(here)) {

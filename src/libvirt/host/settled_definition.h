@@ -6,7 +6,8 @@
 
 namespace gangway::libvirt {
 
-// DomainHost::define(). It blocks, and is for the work of a Connection's call.
+// DomainHost::define(). It blocks, and is for the work of a Connection's call. An award with both
+// `as_it_is` and `defines` only asks whether those two are the same on this host.
 void settle_definition(virConnectPtr connection, const proto::DefineDomain& request,
                        const std::string& host, const Allowed& allowed);
 

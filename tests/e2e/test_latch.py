@@ -128,7 +128,10 @@ def test_a_copy_whose_record_is_lost_is_left_to_the_administrator(lab):
     wait_for(lambda: "leaving it as it is" in fleet.log(SOURCE))
     assert fleet.domain(SOURCE, "web").state()[0] == libvirt.VIR_DOMAIN_PAUSED
     wait_for(lambda: "gangway vm settle web" in lab.gangway("vm", "list").stdout)
-    lab.gangway("vm", "settle", "web", "--on", SOURCE)
+    settle = "vm", "settle", "web", "--on", SOURCE
+    assert "does not know that host" in lab.gangway(*settle, status=1).stderr  # r02 may run it
+    lab.gangway("store", "accept", status(lab)["store_id"], "--no-hosts-missing")
+    lab.gangway(*settle)
     fleet.domain(SOURCE, "web").create()  # it has run elsewhere, so that copy was stale
     wait_for(lambda: boots(lab, "web") == 2)
 

@@ -57,6 +57,25 @@ Moves reopen_last_move(const ClusterView& cluster, const api::SettleVm& request,
   return {};
 }
 
+// After `store accept`, hosts that the store lacks need a moment to register and to join their
+// racks.
+Task<> let_former_hosts_return(ClusterView& cluster) {
+  if (!cluster.ledger.awaits_former_hosts()) co_return;
+  const auto are_back = [&] {
+    const auto is_live = [&](const auto& host) { return cluster.racks.live(host.first); };
+    return !cluster.ledger.awaits_former_hosts() &&
+           std::ranges::all_of(cluster.ledger.hosts.all(), is_live);
+  };
+  co_await cluster.term.until(are_back, kTidyingTimeout);
+}
+
+// A move that was settled during a survey looks unknown, since that survey still shows its file.
+bool has_ended_since(const Moves& moves, etcd::Revision surveyed_at) {
+  return std::ranges::any_of(moves, [&](const UnsettledMove& move) {
+    return move.kind == kUnknown && move.revision > surveyed_at;
+  });
+}
+
 // The only host that an administrator can mean, or empty.
 std::string plain_keeper(const Moves& moves, const std::string& uuid, const HostSurvey& survey) {
   const Names running = holders_of(uuid, survey).running;
@@ -79,13 +98,16 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
   if (!cluster.records.has_libvirt(keeper))
     throw Error(Error::kNotFound, "there is no host {:.64} with libvirt", keeper);
   require_trusted_store(cluster.ledger);
+  co_await let_former_hosts_return(cluster);
 
   Boots boots;
   HostSurvey survey;
   std::string uuid;
+  Moves moves;
   for (const Time deadline = now() + kTidyingTimeout;; co_await sleep(kSurveyInterval)) {
     boots = boots_of(cluster.ledger);
     const Names before = cluster.ledger.unsettled_moves_of(keeper);
+    const etcd::Revision surveyed_at = cluster.ledger.cache.revision();
     survey = co_await survey_fleet(cluster);
     if (const HostAnswer& answer = survey.of(keeper); !answer.listing) {
       throw Error(Error::kConflict, "{}",
@@ -93,7 +115,9 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
                                                      : keeper + " does not answer");
     }
     uuid = uuid_to_settle(cluster, name);
-    const bool is_ready = !is_tidying_up(cluster.records, keeper, uuid);
+    moves = find_unsettled(cluster, survey)[uuid];
+    const bool is_ready =
+        !is_tidying_up(cluster.records, keeper, uuid) && !has_ended_since(moves, surveyed_at);
     const bool is_calm = before == cluster.ledger.unsettled_moves_of(keeper) &&
                          holders_of(uuid, survey).just_left.empty();
     if (is_ready && (is_calm || now() >= deadline)) break;
@@ -102,7 +126,6 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
                   name);
   }
 
-  Moves moves = find_unsettled(cluster, survey)[uuid];
   if (moves.empty())
     moves =
         reopen_last_move(cluster, request, uuid, survey.of(keeper).listing->domains.contains(uuid));
@@ -131,6 +154,8 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
 Task<api::SettledVms> settle_unknown_moves(ClusterView& cluster, api::SettleAllVms all,
                                            std::string actor) {
   require_trusted_store(cluster.ledger);
+  co_await let_former_hosts_return(cluster);
+  const etcd::Revision surveyed_at = cluster.ledger.cache.revision();
   const Boots boots = boots_of(cluster.ledger);
   const HostSurvey survey = co_await survey_fleet(cluster);
   api::SettledVms reply;
@@ -145,6 +170,8 @@ Task<api::SettledVms> settle_unknown_moves(ClusterView& cluster, api::SettleAllV
     request.set_host(plain_keeper(moves, uuid, survey));
     request.set_ignore_silent_hosts(all.ignore_silent_hosts());
     try {
+      if (has_ended_since(moves, surveyed_at))
+        throw Error(Error::kConflict, "its move has just changed; try again");
       if (request.host().empty()) {
         throw Error(Error::kConflict, "it runs nowhere; run `gangway vm settle {} --on HOST`",
                     request.name());

@@ -13,7 +13,8 @@ Task<std::optional<bool>> runs_on(ClusterView& cluster, std::string host, std::s
   const std::vector needs{"active " + uuid};
   const auto unmet = co_await cluster.libvirt.ask_host(host, needs, kAnswerTimeout);
   if (!unmet) co_return std::nullopt;
-  co_return unmet->front().empty();
+  const bool runs = unmet->front().empty();
+  co_return runs;
 }
 
 Task<std::string> host_after(ClusterView& cluster, proto::Verdict last, std::string source) {

@@ -5,8 +5,6 @@ in the pause of its next move. The source answers, and has the current definitio
 backup's for this move's, and the source undefines its own. With `control`, the backup is from the pause.
 """
 
-# Open: `vm settle` defines a domain from an earlier move, although its source has the current definition.
-# Breaks: B4
 # Slow: it takes about 40 s.
 
 import libvirt

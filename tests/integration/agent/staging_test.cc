@@ -134,6 +134,24 @@ TEST_F(Staging, StopsAtItsShareOfMemoryAndKeepsWhatItHas) {
   EXPECT_EQ(cluster_.resends('b'), 0);
 }
 
+TEST_F(Staging, StopsAtItsShareOfTheDiskAndKeepsWhatItHas) {
+  cluster_.max_staged_bytes = 4 * kMiB;
+  cluster_.start_host("b4");
+  cluster_.await_hosts();
+  ScriptedGuest& guest = cluster_.boot("a1", kContent);
+  stage(guest, "b4");
+  StagePass pass;
+  for (const int first : {1000, 2000, 3000}) {
+    guest.on("a1").write(0, pages_from(first, kPages));
+    pass = cluster_.stage(guest, "b4");
+  }
+  EXPECT_THAT(pass.reason(), HasSubstr("staging_disk"));
+  guest.on("a1").write(0, kContent);
+  EXPECT_EQ(move(guest, "b4").pages().crossed(), 0);
+  cluster_.ledger.hosts.erase("a1");  // so the count has only the rack's own records
+  EXPECT_EQ(cluster_.resends('b'), 0);
+}
+
 TEST_F(Staging, StopsForANeighbourThatHasNoMemoryToIndexMore) {
   cluster_.max_staging_memory = kKiB;
   cluster_.start_host("b4");

@@ -173,7 +173,7 @@ The seed tells the same story up to the count, and then passes. At `a666106` non
 Four failed: one of 76,800 ordinary seeds, none of 19,200 with domains, and three of 4,800 with lasting faults. None lost, doubled or changed a guest.
 
 - In seed 1046058 the coordinator had aborted a move, and the source's one question about that got no answer. The move then stayed open at its source until the drain gave up.
-  The source now asks until it knows, and a direct test shows that. **Not explained:** that move's destination left an offer unanswered for two minutes after the faults had ended. A move that
-  nobody had aborted might hang in the same way, until its drain gives up.
+  The source now asks until it knows, and a direct test shows that. That move's destination also left an offer unanswered for two minutes after the faults had ended. **Explained later:** a neighbour
+  refused the aborted move's fetch, which was [repeated for ever](bugs/aborted-moves-run-on.md).
 - **Mended later:** in seeds 1039211, 1089053 and 1089329, with `--stalls`, a destination's threads hang for good, and the drain had not given up after 123 s. In each, a mirror's call timed out at 60 s.
   What followed was [counted as progress](bugs/drain-outlasts-its-limit-on-a-hung-mirror.md). Since the fix, about 1,200 runs that all had this fault have passed.

@@ -6,8 +6,6 @@ With `control`, the staging is made after the upgrade, and the daemons then rest
 It needs 67402373's programs in $GANGWAY_OLD_BIN, or in build/releases.
 """
 
-# Open: StagedHosts::why_not_held() takes a log without notes for one that has lost its pages.
-# Breaks: E11
 # Slow: it needs an earlier release.
 
 import os

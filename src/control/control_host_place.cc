@@ -35,8 +35,8 @@ std::string plain_spelling(std::string_view name) {
   return plain;
 }
 
-// Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
-// "r01".
+}  // namespace
+
 bool may_be_one_rack(std::string_view one, std::string_view other) {
   const auto split = [](const std::string& name) {
     const size_t number = std::min(name.find_first_of("123456789"), name.size());
@@ -49,7 +49,12 @@ bool may_be_one_rack(std::string_view one, std::string_view other) {
                       : word.starts_with(other_word) || other_word.starts_with(word);
 }
 
-}  // namespace
+bool is_known_place(const Records& records, const std::string& rack) {
+  const auto is_meant = [&](const auto& each) { return may_be_one_rack(each.first, rack); };
+  if (rack.empty()) return false;
+  return plain_spelling(rack) == kOutside || records.racks().contains(rack) ||
+         std::ranges::any_of(records.racks(), is_meant);
+}
 
 bool is_control_host_in(const Records& records, const Names& racks, const Names& hosts,
                         const std::string& name, const std::string& address) {

@@ -15,6 +15,12 @@ Names reboots_due(const Records& records, const api::Roll& roll, const api::Roll
   return {due.begin(), due.end()};
 }
 
+Names unheard_hosts(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack) {
+  const auto hosts =
+      ledger::unheard_hosts(roll, rack, std::bind_front(boot_of, std::cref(records)));
+  return {hosts.begin(), hosts.end()};
+}
+
 Names racks_going_down(const Records& records, const api::Roll& roll) {
   Names racks;
   for (const api::Roll::Rack& rack : roll.racks()) {
@@ -34,6 +40,19 @@ Names racks_going_down(const Records& records) {
   for (const auto& [id, stored] : records.rolls.all())
     racks.merge(racks_going_down(records, stored.record));
   return racks;
+}
+
+bool is_in_anothers_roll(const Records& records, const std::string& rack,
+                         const std::string& actor) {
+  const auto is_out = [&](const api::Roll::Rack& each) {
+    return each.name() == rack && each.step() != api::Roll::Rack::WAITING &&
+           each.step() != api::Roll::Rack::DONE;
+  };
+  return std::ranges::any_of(records.rolls.all(), [&](const auto& each) {
+    const auto& [roll, revision] = each.second;
+    return roll.started_by() != actor && revision >= records.place(rack).cordoned_after() &&
+           std::ranges::any_of(roll.racks(), is_out);
+  });
 }
 
 std::string why_going_down(const Records& records, const std::string& rack) {

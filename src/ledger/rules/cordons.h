@@ -15,8 +15,8 @@
 
 namespace gangway::ledger {
 
-// The holder for all rolls. They rely on a cordon only while may_be_going_down() is true, and
-// nobody lifts it then. At other times anybody may.
+// The holder for all rolls. Nobody lifts their cordon while may_be_going_down() is true. At other
+// times, the administrator who has started the roll may.
 inline constexpr char kRoll[] = "(a roll)";
 // The holder of a cordon that was stored without any. Each administrator counts as this one.
 inline constexpr char kUnnamed[] = "(an administrator)";
@@ -26,12 +26,16 @@ proto::PlaceRecord take_cordon(proto::PlaceRecord place, const std::string& hold
 // For a rack that the roll has cordoned before. A cordon without holders is then its own.
 proto::PlaceRecord retake_cordon_for_roll(proto::PlaceRecord place, int64_t revision);
 
+// The administrators, other than this one, who may have been told that the place is safe.
+std::set<std::string> other_holders(const proto::PlaceRecord& place, const std::string& holder);
+
 struct Release {
   std::string holder;
-  uint64_t takings = 0;    // the place's, when the request arrived
-  bool is_forced = false;  // for all holders
-  bool must_open = false;  // guests are to enter, so no holder may remain
-  std::string going_down;  // why a roll may be switching the place off, or empty
+  uint64_t takings = 0;      // the place's, when the request arrived
+  bool is_forced = false;    // for all holders
+  bool must_open = false;    // guests are to enter, so no holder may remain
+  bool spares_roll = false;  // another administrator's roll has not finished with the place
+  std::string going_down;    // why a roll may be switching the place off, or empty
 };
 // Throws Error::kConflict if nothing may change.
 proto::PlaceRecord release_cordon(const std::string& name, proto::PlaceRecord place,
@@ -51,10 +55,15 @@ using BootOf = std::function<std::string(const std::string&)>;  // a host's regi
 // not matter how that command has ended, or what the roll has done since.
 std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
                                   const BootOf& boot_of);
-// Whether the command may be running, or a reboot is due. Neither ends with the roll.
+// The hosts that could not be asked whether the command has ordered their shutdown, and that have
+// yet to show a new boot.
+std::set<std::string> unheard_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
+                                    const BootOf& boot_of);
+// Whether the command may be running, or a reboot may be due. Neither ends with the roll.
 inline bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack,
                               const BootOf& boot_of) {
-  return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty();
+  return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty() ||
+         !unheard_hosts(roll, rack, boot_of).empty();
 }
 
 }  // namespace gangway::ledger

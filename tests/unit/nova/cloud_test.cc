@@ -40,6 +40,13 @@ TEST_F(NovaClient, LogsInOnceAndAgainWhenItsTokenIsRefused) {
               Fails(Error::kConflict, "Nova answers 409: It is in a task."));
 }
 
+TEST_F(NovaClient, MarksItsRequestsForTheDriver) {
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  Cloud cloud(mock_.settings(scratch_));
+  result_of(cloud.migrate("a", "h2"));
+  EXPECT_THAT(mock_.request_id, testing::MatchesRegex("req-67616e67-7761-8079-8000-[0-9a-f]{12}"));
+}
+
 TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
   mock_.groups.push_back({"many", "anti-affinity", 77});
   Cloud cloud(mock_.settings(scratch_));
@@ -48,6 +55,17 @@ TEST_F(NovaClient, TakesATenantsNumberOfAnyLength) {
     mock_.rewrite = [=](auto text) { return absl::StrReplaceAll(text, {{"\"77\"", number}}); };
     EXPECT_EQ(result_of(cloud.server_groups()).at(0).max_on_host, INT32_MAX);
   }
+}
+
+// A parser that compares each key with all earlier ones would need over half an hour.
+TEST_F(NovaClient, ReadsAnObjectWithAMillionKeys) {
+  std::string keys;
+  for (int i = 0; i < 1'000'000; ++i) keys += fmt::format(R"("{:07}":{{}},)", i);
+  Cloud cloud(mock_.settings(scratch_));
+  mock_.instances["a"].server = {"h1", "ACTIVE"};
+  result_of(cloud.server("a"));  // logs in
+  mock_.rewrite = [keys](auto text) { return "{" + keys + text.substr(1); };
+  EXPECT_EQ(result_of(cloud.server("a"))->host, "h1");
 }
 
 TEST_F(NovaClient, CountsEachCallsBytesOnceForTheCap) {

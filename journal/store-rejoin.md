@@ -62,6 +62,10 @@ the supervisors wait for it, and log that. Mend the cause, or [abandon](../docs/
 Members rejoin one at a time. With five, one that dies while it is rejoining holds the next up for 20 s, and then counts as down. A replaced machine that is switched on again waits, and logs why.
 Until the new machine's member has joined and its control daemon has run, that member may stand in any rack, as one without `rack` may.
 
+**The wait for a silent supervisor has no fix.** Say that A and C have acknowledged a write, A's disk is rolled back, and C is silent. A and B then have the very disks that they would have without that write.
+To start them would lose it. So the wait costs time, which the promises allow, and only an administrator can know that no disk is old.
+A learner with [a very long log](bugs/blackout-during-a-promotion-keeps-the-store-down.md) also costs only time. No fix was tried for that one: reading all segments would recognise it, but every voter with such a log would read them too, on its supervisor's loop.
+
 `--abandon` has no more effect once the store works again. If one of the two that remain of three was rejoining, the other starts as the only member, and takes the rest in again.
 If you abandon a majority, and their successors have other addresses, the member with the best log starts as the only one, after about 20 s.
 If another member's disk was also lost or rolled back, the ledger may name a host that a guest has already left.

@@ -21,4 +21,4 @@ The list names those who may stay, so a member gains nothing by hiding its certi
 - A member whose disk is full does not start again until it has room.
 - Each supervisor makes a handshake with each other every 10 s.
 
-**What it does not cover.** A site's own etcd has no supervisor. A stolen certificate that no member has ever used is refused only at its next connection. Nor is a learner shut out that `store.members` lacks and that has never shown a certificate. What a hostile member wrote before it was revoked stays written.
+**What it does not cover.** A site's own etcd [has no supervisor](bugs/revoked-control-host-keeps-its-connection-to-your-etcd.md). A stolen certificate that no member has ever used is refused only at its next connection. Nor is a learner shut out that `store.members` lacks and that has never shown a certificate. What a hostile member wrote before it was revoked stays written.

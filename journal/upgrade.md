@@ -24,7 +24,7 @@ A domain gets no verdict if its record does not show one host. That is so if it 
 The case that matters is the boot: the old release wrote the leftover when it *ordered* the restart. To believe that leftover would undefine the only definition.
 
 **An old move is refused.** To finish it, the new daemon would have to read the old hold, the holder's pipe, the links to images and the notes of arrival, all of which have changed.
-The first control host to be upgraded exits instead, before it changes anything, and the other two finish the move.
+The first control host to be upgraded exits instead, before it changes anything, and the other two finish the move. [A backup's move is dropped](bugs/old-backup-with-a-move-does-not-open.md).
 
 **The coordinator converts nothing while an old control daemon answers.** Old hosts would take their domains up again through that one, under new first instances.
 

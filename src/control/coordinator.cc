@@ -249,7 +249,8 @@ Task<> Coordinator::publish_settings() {
 Task<> Coordinator::run() {
   ledger::WatchCache& cache = records_.ledger.cache;
   co_await cache.changed().until([&] { return cache.revision() != 0; });
-  refuse_old_moves(records_);  // at once, while the other control hosts can still finish them
+  co_await refuse_old_moves(
+      records_);  // first, while the other control hosts can still finish them
   spawn("standing by", stand_by(network_, records_, election_));
   spawn("publishing this host's settings", publish_settings());
   const OtherControls others = [this] {

@@ -4,6 +4,7 @@
 
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/upgrade.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {
@@ -12,12 +13,15 @@ using proto::GuestRecord;
 
 constexpr size_t kWritesAtOnce = 100;
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kProbationPoll = 50ms;
 
 // A new record has its move's id for a first instance.
 bool is_old(const GuestRecord& guest) {
   const uint64_t move = guest.move().id() | guest.uncommitted().move().id();
   return guest.definition().has_libvirt() && (move == 0 || move != guest.first_instance());
 }
+
+bool is_moving(const GuestRecord& guest) { return guest.has_move() || guest.has_uncommitted(); }
 
 std::vector<GuestRecord> old_records(const Records& records) {
   std::vector<GuestRecord> found;
@@ -37,6 +41,7 @@ proto::OldDomainRecord lost_fields_of(const GuestRecord& guest) {
 std::string doubt_about(const Records& records, const GuestRecord& guest) {
   constexpr int kMigrated = 3;
   const proto::OldDomainRecord old = lost_fields_of(guest);
+  if (is_moving(guest)) return "it was moving when the backup was made";
   if (guest.state() == GuestRecord::DELETING) return "its record was being deleted";
   if (guest.state() == GuestRecord::BOOTING && old.restart().home() != guest.owner())
     return "it was being restarted on " + guest.owner();
@@ -155,7 +160,7 @@ Task<> convert(ClusterView& cluster, OtherControls others) {
   const Records& records = cluster.records;
   co_await require_upgraded(cluster.network, others());
   co_await cluster.ledger.cache.catch_up();
-  refuse_old_moves(records);
+  co_await refuse_old_moves(records);
   co_await convert_leftovers(cluster);  // first, since they are judged by the records
   co_await write_each(cluster, names_in(cluster.ledger.guests),
                       std::bind_front(stage_record, std::cref(records)));
@@ -168,20 +173,25 @@ Task<> convert(ClusterView& cluster, OtherControls others) {
 
 }  // namespace
 
-void refuse_old_moves(const Records& records) {
-  for (const auto& [name, stored] : records.ledger.guests.all()) {
-    const GuestRecord& guest = stored.record;
-    if (!is_old(guest) || (!guest.has_move() && !guest.has_uncommitted())) continue;
+Task<> refuse_old_moves(const Records& records) {
+  const auto is_old_move = [](const auto& entry) {
+    return is_old(entry.second.record) && is_moving(entry.second.record);
+  };
+  for (; !ledger::has_lost_decisions(records.ledger); co_await sleep(kProbationPoll)) {
+    const auto& guests = records.ledger.guests.all();
+    const auto found = std::ranges::find_if(guests, is_old_move);
+    if (found == guests.end()) co_return;
+    if (ledger::is_on_probation(records.ledger)) continue;
     throw Error(Error::kInvalid,
                 "the earlier release is still moving {}. Let that release finish or cancel its "
                 "drain, and then upgrade. If this store is from a backup, delete its record {}",
-                name, records.ledger.guests.key(name));
+                found->first, records.ledger.guests.key(found->first));
   }
 }
 
 Task<> convert_old_domains(ClusterView& cluster, OtherControls others) {
   for (std::string complaint; !cluster.term.over() && has_old_records(cluster.records);) {
-    refuse_old_moves(cluster.records);
+    co_await refuse_old_moves(cluster.records);
     if (const auto error = co_await try_await(convert(cluster, others))) {
       if (std::exchange(complaint, error->what()) != error->what())
         spdlog::warn("the upgrade of the domains' records waits: {}", complaint);

@@ -15,7 +15,9 @@
 namespace gangway::control {
 
 // Throws Error::kInvalid if such a domain is moving. Only the old daemons can end that move.
-void refuse_old_moves(const Records& records);
+// A backup's move passes, since its outcome is lost anyway. So this first waits for the store's
+// probation, in which a backup is recognised.
+Task<> refuse_old_moves(const Records& records);
 
 // The address of each other control host, by name. It is empty if that host has published none.
 using OtherControls = std::function<std::map<std::string, std::string>()>;

@@ -103,10 +103,25 @@ TEST_F(OldDomainsTest, AnOldMoveIsRefusedAndANewOneIsNot) {
     one[0].mutable_uncommitted()->set_awaits_arrival(true);
     one[0].mutable_uncommitted()->mutable_move()->set_id(2);
     co_await put(one);
-    EXPECT_THROW(refuse_old_moves(coordinator().records()), Error);
+    EXPECT_EQ(co_await failure_of(refuse_old_moves(coordinator().records())), Error::kInvalid);
     one[0].set_first_instance(2);
     co_await put(one);
-    EXPECT_NO_THROW(refuse_old_moves(coordinator().records()));
+    co_await refuse_old_moves(coordinator().records());
+  });
+}
+
+TEST_F(OldDomainsTest, AnOldMoveInABackupIsDroppedWithoutAVerdict) {
+  test([&]() -> Task<> {
+    std::vector<proto::GuestRecord> two{domain(1), domain(2)};
+    two[0].mutable_move()->set_id(3);
+    two[1].mutable_uncommitted()->set_awaits_arrival(true);
+    two[1].mutable_uncommitted()->mutable_move()->set_id(4);
+    co_await store_.put(std::string(etcd::kRestoredKey), "");
+    co_await put(two);
+    co_await depose();
+    EXPECT_EQ(ledger().guests.all().size(), 12) << "the emulated guests stay";
+    EXPECT_TRUE(ledger().moves.all().empty());
+    EXPECT_EQ(events("upgrade"), 2);
   });
 }
 

@@ -26,6 +26,7 @@ struct Settling {
   std::map<Path, std::string> disputed_formats(pugi::xml_node domain, pugi::xml_node saved) const;
   void name_disks(pugi::xml_node domain) const;
   void require_own_state(const DomainHandle& own) const;
+  void require_same_as_saved(const DomainHandle& own) const;
   void keep_as_it_is(const DomainHandle& own) const;
   void change_own(const DomainHandle& own) const;
   void require_named_parts(pugi::xml_node domain) const;
@@ -99,6 +100,18 @@ void Settling::require_own_state(const DomainHandle& own) const {
     require_state(parse_foreign_xml(unpack_xml(request.saved())).first_child(), request, host);
 }
 
+void Settling::require_same_as_saved(const DomainHandle& own) const {
+  if (!own || is_placeholder(virDomainGetName(own.get()))) return;
+  const unsigned flags = (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE : 0) | VIR_DOMAIN_XML_SECURE |
+                         VIR_DOMAIN_XML_MIGRATABLE;
+  if (xml_of(own, flags) == unpack_xml(request.saved())) return;
+  throw Error(Error::kConflict,
+              "the store's definition of {0} differs from the one on {1}, and may be from an "
+              "earlier move; settle it on {1}, "
+              "or first copy that one with `virsh dumpxml` and `virsh define`",
+              guest, host);
+}
+
 // The other hosts are about to undefine the domain, so this one must have all that they have.
 void Settling::keep_as_it_is(const DomainHandle& own) const {
   if (!own || is_placeholder(virDomainGetName(own.get())))
@@ -123,7 +136,9 @@ void Settling::change_own(const DomainHandle& own) const {
       parse_xml(xml_of(own, VIR_DOMAIN_XML_SECURE | (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE
                                                                      : VIR_DOMAIN_XML_MIGRATABLE)));
   name_disks(xml.first_child());
-  if (!request.only_check()) define(connection, print_xml(xml.first_child()));
+  if (request.only_check()) return;
+  if (request.saved().author() == host) put_back_tpm_of_spare(xml.first_child());
+  define(connection, print_xml(xml.first_child()));
 }
 
 // A move compares more, but these needs the XML alone can tell.
@@ -145,7 +160,7 @@ void Settling::define_saved() const {
   const pugi::xml_document xml = parse_foreign_xml(unpack_xml(request.saved()));
   const proto::LibvirtDomain domain = read_definition(xml.child("domain")).libvirt();
   const ArrivalClaim claim(unpack_xml(request.saved()));
-  require_state(xml.child("domain"), request, host);
+  require_state(xml.child("domain"), request, host, is_foreign);
   const std::set<std::string> saved = accesses_of(connection, xml.child("domain"));
   name_disks(xml.child("domain"));
   Allowed vouched = allowed;  // its author has shown nothing about the files that were named
@@ -163,7 +178,8 @@ void Settling::define_saved() const {
     require_named_parts(xml.child("domain"));
   if (request.only_check()) return;
   remove_placeholder(connection, uuid);
-  if (is_foreign) set_left_state_aside(connection, xml.child("domain"), allowed);
+  if (is_foreign && request.state() != proto::DefineDomain::ANY_STORAGE)
+    set_left_state_aside(connection, xml.child("domain"), allowed);
   if (!is_foreign) put_back_tpm_of_spare(xml.child("domain"));
   define(connection, print_xml(xml.child("domain")));
 }
@@ -174,6 +190,8 @@ void settle_definition(virConnectPtr connection, const proto::DefineDomain& requ
                        const std::string& host, const Allowed& allowed) {
   const Settling settling{connection, request, host, allowed};
   const DomainHandle own = find_domain(connection, settling.uuid);
+  if (request.award().as_it_is() && request.award().defines())
+    return settling.require_same_as_saved(own);
   proto::LibvirtDomain here = request.definition().libvirt();
   if (own) here.set_name(virDomainGetName(own.get()));
   if (own && check(virDomainIsActive(own.get())) != 0 && !has_process(here)) {

@@ -116,3 +116,11 @@ Four earlier changes, since `67402373`, had no review:
 | `kill_libvirtd_in_prepare()` stops libvirtd with strace | Yes. It asserts the same moment | Its set-up was a race |
 | `nova_test.cc` uncordons before it expects a drain to be forgotten, and waits for its cache. An expected failure became a test of traits | Yes. The rest only adds | Yes. A drain is now kept for as long as its cordon |
 | `cordons_test.cc` models reboots | Stricter. Its two earlier starting states stay, and a third has one roll alone | It lacked that case |
+
+## From f9745a79 to bc778473
+
+| change | as strict as before? | was the old check wrong? |
+|---|---|---|
+| `test_store_removal` accepts the store before its drain | Yes. Its first version accepted only once, and could have missed a late dispute | Yes. An acceptance now cancels every open drain |
+| `test_latch` demands a refusal until no host is missing | Stricter | Yes. It settled a domain that an unknown host might run |
+| The open script of a sleeping guest has twelve tries, and the lab waits until a daemon has stopped | Yes. Both only change the set-up | |

@@ -46,3 +46,16 @@ Their seed was 7. With seed 8 and the mended rules, two rounds of `rolls` and on
 L9 and L11 have no rule, nor has Nova's group O. `verdicts/occasions.py` names what each rule leaves out. The new runs cut no host's power in a move.
 
 The recorder itself plays a roll's commands, so that it sees the rack's QEMUs at that moment. It reboots the hosts only after the command has ended, and one by one, since a roll that waits for nothing would pass otherwise.
+
+## At f9745a79
+
+With seed 9, libvirt 9.0 and the mended rules:
+
+| run | requests | faults | commits | objections |
+|---|---|---|---|---|
+| `rolls` | 7,555 | 15 | 73 | 0 |
+| `stagings` | 4,028 | 8 | 31 | 0 |
+| `definitions` | 3,187 | 9 | 12 | 0 |
+| `known-domains` | 3,449 | 9 | 11 | 1: [a suspend in the pause is lost](bugs/suspend-in-the-pause-is-lost.md), which is open |
+
+Thirteen of the 21 runs were made at neither commit.

@@ -168,6 +168,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [review-of-changed-tests](review-of-changed-tests.md) | Did only the deleted feature's tests go? |
 | [check-of-the-move-file](check-of-the-move-file.md) | An independent check of the move file |
 | [nova-lab](nova-lab.md) | OpenStack in the lab |
+| [nova-campaign](nova-campaign.md) | What has run on a real cloud |
 | [boot-hang.md](boot-hang.md) | A guest with two processors that never boots |
 | [check-of-the-maintenance-commands.md](check-of-the-maintenance-commands.md) | An independent check of the maintenance commands |
 | [check-of-the-fast-drain.md](check-of-the-fast-drain.md) | An independent check of the fast drain |

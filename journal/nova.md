@@ -93,4 +93,4 @@ Reading the code showed a second fault. A verdict was removed with its drain, tw
 ## The cap
 
 The coordinator's calls to OpenStack were outside the cap. Each has a connection of its own, which a look every 25 ms can miss. So the client reads the kernel's counters as each call ends, and they are charged with the store's traffic.
-That let a large reply pass the cap. A control host in a rack now reads replies through a small TCP window, and asks its leader for each part. That costs a round trip for each 16 to 32 KiB. No lab has measured this: its control hosts stand outside the racks.
+That let a large reply pass the cap. A control host in a rack now reads replies through a small TCP window, and asks its leader for each part. That costs a round trip for each 16 to 32 KiB. It was [measured on a real cloud](nova-campaign.md) later.

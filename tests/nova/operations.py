@@ -17,7 +17,7 @@ from pathlib import Path
 import pytest
 from gangway_lab import linux
 from moves import held, strike
-from nova_case import Command, SiteWithSsh, launch, need, new_volume, say, within
+from nova_case import Command, SiteWithSsh, compute, launch, need, new_volume, say, within
 from nova_lab import cloud, instances
 from nova_lab.api import NEUTRON, NOVA, Refusal
 from nova_records import differences
@@ -98,6 +98,7 @@ OPERATIONS = {
 }
 CALLS = "attach volume", "attach port"  # whose caller is told if nova-compute dies
 MIGRATIONS = "cold migration", "live migration"  # which fail if they cross a move
+SAME_TAP = "suspend", "rescue"  # which replace a tap, and do not plug its port again
 FAULTS = [(None, None), *itertools.product(["nova-compute", "gangwayd"], ["source", "dest"])]
 
 
@@ -169,6 +170,13 @@ def check_records(server):
         return found
 
     assert within(90, lambda: not wrong(), rest=5), wrong()
+
+
+def reopen_tap(site, server):
+    """Open vSwitch in user space keeps using a tap that has gone. The port must still be plugged."""
+    tap, ovs = f"tap{server._port['id'][:11]}", ("ovs-vsctl", "set", "Interface")
+    for kind in ("unknown", "system"):
+        site.run(*ovs, tap, f"type={kind}", on=compute(site, server.host()))
 
 
 @contextlib.contextmanager
@@ -243,6 +251,8 @@ def test_each_order_takes_effect_and_all_records_agree(site, servers, when, faul
             if name != "cold migration":  # which has two hosts until it is confirmed
                 check_records(server)
             Given(server, undo).check()
+        if name in SAME_TAP:
+            reopen_tap(site, server)
         check_records(server)
         assert server.state()[0] == "ACTIVE" and within(120, server.answers, rest=2)
         assert b"FAILED" not in (site.instances / server.id / "console.log").read_bytes()

@@ -1,0 +1,28 @@
+# What has run on a real cloud
+
+Each cloud had six cores, and each case ran once. `faults.py` had the seed 0.
+
+| what | commit | libvirt | result |
+|---|---|---|---|
+| `tests/nova/faults.py` | 5a4d5427, before the four repairs of 3203c15f | 9.0 | 43 of 43 passed, in 29 minutes |
+| 17 of its cases: `libvirtd-dest-paused`, and the 16 faults of which no earlier run on 11.3 had left a log | a605c45c | 11.3 | all passed. The other 26 were not run again |
+| `deletion_reaches_no_host`, `late_request_passes_the_cap`, `lost_record_and_lost_source` | 3203c15f | 11.3 | passed. Only their counterparts in `recovery_cases.py` were seen to fail without the fixes |
+| `refusals_stall_a_drain` | 3203c15f | 11.3 | passed, but the plan chose the fitting host for both instances at once. So no real refusal was tried |
+| `replies_pass_the_cap` | 3203c15f | 11.3 | [no coordinator lasted](bugs/nova-large-reply-stops-each-coordinator.md) |
+| the same | 3203c15f with that fix | 9.0 | replies of 18 MB took at most 0.47 of a cap of 72 Mbps |
+| `test_nova.py` | the same | 9.0 | passed. Its branch for a QEMU after 7.2 has not run |
+| `make demo-nova` | d771ac7a, with the next change of the gate | 9.0 | passed |
+| the review's 14 original scripts | a605c45c | 9.0 | `snapshot_fails_after_a_move` passed. There was no time for the others |
+
+## Each operation
+
+`tests/nova/operations.py` gives 15 operations to 15 instances, in 15 cases. **None of these has passed yet.** One ran to its end, on 9.0: the orders waited in Nova's completion, and both sources' nova-compute was killed.
+The new processes passed all 11 waiting orders on. Eleven operations ended as the test demanded. Four did not, and the test was changed for them, but has not run since.
+
+| operation | what was seen | cause | change |
+|---|---|---|---|
+| suspend, rescue | the guest did not answer afterwards | Open vSwitch in user space ignores a new tap of the same name. Without any move they did not answer either | the test reopens the tap. That sufficed in the trial without a move |
+| shelve | the port kept its active binding | Nova 26's offloading does not unbind ports (read in its source) | one binding may stay |
+| cold migration | it stayed `pre-migrating` | its own destination was one of the killed processes, and had just claimed room. Stock Nova should end so too; that was not tried | the fault waits for its refusal |
+
+An earlier run demanded the status 0 of `vm move`. But that reports a guest as "not moved" if its owner stops it between its move and the command's end. The test now demands that all were moved.

@@ -48,8 +48,14 @@ std::vector<std::string> subjects_of(const proto::DrainRecord& drain) {
 google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
                                                                const proto::DrainRecord& drain) {
   google::protobuf::RepeatedPtrField<api::Straggler> gone;
+  Names moved;
+  for (const std::string& name : records.moves_of(drain.gang().id())) {
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    if (move.outcome() == proto::MoveRecord::COMMITTED) moved.insert(move.guest());
+  }
   for (const ledger::Route& route : drain.routes()) {
     if (gone.size() == kMaxGone) break;
+    if (moved.contains(route.guest())) continue;
     const proto::GuestRecord* guest = records.guest(route.guest());
     if (guest != nullptr && (records.evicts(drain, route.guest(), guest->owner()) ||
                              records.is_in(route.destination(), guest->owner()))) {

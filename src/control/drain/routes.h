@@ -24,7 +24,8 @@ bool will_be_cordoned(const Records& records, const proto::DrainRecord& drain,
 // guests that it moves, or the places to which it returns them.
 std::vector<std::string> subjects_of(const proto::DrainRecord& drain);
 
-// The guests that are at neither end of their routes, as in api::Drain::gone.
+// The guests that it has not moved, and that are at neither end of their routes, as in
+// api::Drain::gone.
 google::protobuf::RepeatedPtrField<api::Straggler> gone_guests(const Records& records,
                                                                const proto::DrainRecord& drain);
 

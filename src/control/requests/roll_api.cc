@@ -179,6 +179,10 @@ Task<api::RollPlan> RollApi::plan(api::RollRequest request) {
   }
   if (first.places().empty() || !needed.empty()) co_return plan;
   *plan.mutable_first() = co_await DrainApi(coordinator_).plan_drain(first);
+  Roll roll;
+  replace_request(roll, request);
+  if (const auto why = why_too_late(roll, drain_seconds_of(roll, plan.first())); !why.empty())
+    plan.mutable_racks(busy)->add_obstacles("It would miss --until: " + why);
   if (plan.first().memory_bytes() > 0)
     plan.set_seconds(plan.first().seconds() * memory / plan.first().memory_bytes());
   co_return plan;

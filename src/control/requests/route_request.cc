@@ -32,23 +32,26 @@ Routes routes_of_move(const Records& records, const api::DrainRequest& request) 
   return routes;
 }
 
-// The revision at which the place's present cordon began, or else its last. 0 if it has had none.
-int64_t cordon_began(const Records& records, const std::string& place) {
-  const proto::PlaceRecord& own = records.place(place);
-  const proto::PlaceRecord& rack = records.place(records.rack_of(place));
-  int64_t rack_ended = records.ledger.places.revision(records.rack_of(place));
-  for (const int64_t end : rack.reopened_after()) {
-    if (end > rack.cordoned_after()) rack_ended = end;
-  }
-  // A host's cordon continues its rack's, if it began under that.
-  if (rack.cordoned_after() != 0 && rack.cordoned_after() < own.cordoned_after() &&
-      (rack.cordoned() || rack_ended > own.cordoned_after()))
-    return rack.cordoned_after();
-  if (own.cordoned()) return own.cordoned_after();
-  return std::max(own.cordoned_after(), rack.cordoned_after());
+constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
+
+// The revisions at which the place's own latest cordon began and ended.
+std::pair<int64_t, int64_t> latest_cordon(const Records& records, const std::string& name) {
+  const proto::PlaceRecord& place = records.place(name);
+  const int64_t began = place.cordoned_after();
+  if (place.cordoned()) return {began, kNever};
+  const auto end = std::ranges::upper_bound(place.reopened_after(), began);
+  if (end != place.reopened_after().end()) return {began, *end};
+  return {began, began == 0 ? 0 : records.ledger.places.revision(name)};
 }
 
-constexpr int64_t kNever = std::numeric_limits<int64_t>::max();
+// The revision at which the place's present cordon began, or else its last. 0 if it has had none.
+// A host's cordon and its rack's are one if they overlap.
+int64_t cordon_began(const Records& records, const std::string& place) {
+  const auto own = latest_cordon(records, place);
+  const auto racks = latest_cordon(records, records.rack_of(place));
+  const auto [earlier, later] = std::minmax(own, racks);
+  return earlier.second > later.first ? earlier.first : later.first;
+}
 
 // A revision by which the cordon had ended under which this drain emptied the place.
 int64_t cordon_ended(const Records& records, const std::string& place, const DrainRecord& drain) {

@@ -41,6 +41,9 @@ void replace_request(Roll& roll, const api::RollRequest& request) {
   if (roll.request().runner() != 0) former.Add(roll.request().runner());
   if (former.size() > kMaxFormerRunners) former.erase(former.begin());
   *roll.mutable_request() = request;
+  roll.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
+                                                     : 0);
+  if (request.until_unix_ms() != 0) roll.set_until_unix_ms(request.until_unix_ms());
 }
 
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {
@@ -60,6 +63,10 @@ std::string why_it_failed(const api::Drain& drain) {
   if (drain.moves().refused() > 0) return "has left guests behind";
   return "is not complete: " +
          (drain.stalled_on().empty() ? drain.not_safe_because() : drain.stalled_on());
+}
+
+double drain_seconds_of(const Roll& roll, const api::Plan& plan) {
+  return std::max(plan.seconds(), plan.host_seconds()) * (roll.request().return_guests() ? 2 : 1);
 }
 
 // The racks that are done show how long the commands take.

@@ -16,8 +16,10 @@ void count_work(api::Roll::Rack& rack, int64_t until_unix_ms = unix_ms());
 // counts.
 void count_interrupted_work(const Records& records, const api::Roll& roll, api::Roll::Rack& rack);
 bool has_had_runner(const api::Roll& roll, uint64_t runner);
-void replace_request(api::Roll& roll, const api::RollRequest& request);
+void replace_request(api::Roll& roll, const api::RollRequest& request);  // and its window
 void note_stayed(api::Roll::Rack& rack, const api::Drain& drain);
+// The time of a plan's drain, and of its return if the roll makes one.
+double drain_seconds_of(const api::Roll& roll, const api::Plan& plan);
 // These two are empty if the roll may go on.
 std::string why_it_failed(const api::Drain& drain);
 std::string why_too_late(const api::Roll& roll, double drain_seconds);

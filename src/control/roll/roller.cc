@@ -68,9 +68,6 @@ Task<> Roller::take_over(api::RollRequest request) {
   roll_.set_state(Roll::RUNNING);
   roll_.clear_cause();
   roll_.clear_stopped_because();
-  roll_.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
-                                                      : 0);
-  if (request.until_unix_ms() != 0) roll_.set_until_unix_ms(request.until_unix_ms());
   const bool is_new = roll_.request().runner() == 0;
   replace_request(roll_, request);
   co_await save(listed(request.racks()), is_new ? "" : "goes on");
@@ -211,8 +208,7 @@ Task<> Roller::start_next_racks() {
 Task<std::string> Roller::why_window_is_missed(api::DrainRequest next) {
   if (roll_.until_unix_ms() == 0) co_return "";
   const api::Plan plan = co_await DrainApi(coordinator_).plan_drain(next);
-  double drains =
-      std::max(plan.seconds(), plan.host_seconds()) * (roll_.request().return_guests() ? 2 : 1);
+  double drains = drain_seconds_of(roll_, plan);
   for (const Rack& rack : roll_.racks()) drains = std::max(drains, rack.drain_seconds());
   co_return why_too_late(roll_, drains);
 }

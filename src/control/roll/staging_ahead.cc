@@ -3,6 +3,7 @@
 #include "control/reconciler.h"
 #include "control/requests/route_request.h"
 #include "control/requests/staging_api.h"
+#include "control/reserves.h"
 #include "control/staging/record.h"
 #include "page/digest.h"
 
@@ -32,6 +33,27 @@ api::StageRequest request_for(const Roll& roll, const std::string& rack) {
   return request;
 }
 
+// With `return_guests`: the racks that can take pages at this cap, and will not be cordoned
+// together with the next ones.
+Names racks_that_stay(const Records& records, const Names& next, uint64_t cap) {
+  const Reserves reserves(records);
+  Names racks;
+  for (const auto& [rack, hosts] : records.racks()) {
+    if (!next.contains(rack) && !records.place(rack).cordoned() && reserves.lowest_cap(rack) <= cap)
+      racks.insert(rack);
+  }
+  return racks;
+}
+
+Names next_racks(const Roll& roll) {
+  Names next;
+  for (const Roll::Rack& rack : roll.racks()) {
+    if (rack.step() == Roll::Rack::WAITING && next.size() < roll.request().at_once())
+      next.insert(rack.name());
+  }
+  return next;
+}
+
 bool has_destinations(const Roll& roll) {
   return roll.request().return_guests() ||
          std::ranges::count(roll.racks(), Roll::Rack::DONE, &Roll::Rack::step) > 0;
@@ -43,9 +65,9 @@ void explain_lack_of_staging(Roll& roll) {
   if (roll.state() != Roll::RUNNING || roll.request().without_staging() || has_destinations(roll) ||
       roll.racks().empty() || roll.racks(0).step() < Roll::Rack::RUNNING)
     return;
-  uint32_t next = 0;
+  const Names next = next_racks(roll);
   for (Roll::Rack& rack : *roll.mutable_racks()) {
-    if (rack.step() == Roll::Rack::WAITING && next++ < roll.request().at_once())
+    if (next.contains(rack.name()))
       rack.set_waiting_for(
           "it is not staged, since its guests are to go to a rack that is not done yet");
   }
@@ -54,16 +76,28 @@ void explain_lack_of_staging(Roll& roll) {
 Task<bool> stage_next_racks(Coordinator& coordinator, Roll& roll, std::string actor) {
   if (!has_destinations(roll)) co_return false;
   bool has_started = false;
-  uint32_t next = 0;
+  const Names next = next_racks(roll);
   for (Roll::Rack& rack : *roll.mutable_racks()) {
-    if (rack.step() != Roll::Rack::WAITING || next++ >= roll.request().at_once()) continue;
-    const api::StageRequest request = request_for(roll, rack.name());
+    if (!next.contains(rack.name())) continue;
+    api::StageRequest request = request_for(roll, rack.name());
     proto::DrainRecord drain;
     drain.add_places(rack.name());
     const auto is_anothers = [&](const auto* open) { return open->reason() != request.reason(); };
     if (!rack.staging().empty() || coordinator.records().guests_in(drain).empty() ||
         std::ranges::any_of(stagings_touching(coordinator.records(), drain), is_anothers)) {
       continue;
+    }
+    if (roll.request().return_guests() && next.size() > 1) {
+      const uint64_t cap = request.has_cap_bits_per_second()
+                               ? request.cap_bits_per_second()
+                               : coordinator.reconciler()->cluster.settings.default_cap;
+      const Names racks = racks_that_stay(coordinator.records(), next, cap);
+      if (racks.empty()) {
+        rack.set_waiting_for(
+            "it is not staged, since no rack that stays in service can take pages");
+        continue;
+      }
+      request.mutable_to()->Assign(racks.begin(), racks.end());
     }
     api::Drain staging;
     StagingApi stagings(coordinator);

@@ -3,8 +3,6 @@ back, since r01-h01 is down, and is repeated as the manual says. But the cordons
 `cordon_began()` takes the rack's later one for the host too, and the host's own drain no longer counts.
 The repeat exits with 0 and says that every guest is back. Control: r01 is not drained as a whole."""
 
-# Open: a repeated return omits the guests of a host that was drained before its rack, and succeeds.
-# Breaks: F3 F9
 # Slow: the first return waits for a host that is down.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for

@@ -3,9 +3,6 @@ names no obstacle and exits with 0. The same command without `--dry-run` stops b
 `RollApi::plan()` never looks at the window, although `drain --dry-run --deadline` does.
 Control: the window is long enough."""
 
-# Open: `roll --dry-run` passes a window in which the roll cannot start.
-# Breaks: E10
-
 from common import attempt, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge

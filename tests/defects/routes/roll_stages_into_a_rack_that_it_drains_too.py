@@ -2,8 +2,6 @@
 knows that the other rack will be cordoned with its own, so each sends all its pages there. Both are
 called staged, and both drains then send everything again, in the window. Control: `--at-once 1`."""
 
-# Open: with `--at-once` and `--return`, a roll stages its next racks into each other, in vain.
-# Breaks: F1
 # Slow: it rolls four racks.
 
 import shlex

@@ -1,4 +1,5 @@
 // Drains of chosen guests.
+#include "control/drain/routes.h"
 #include "control/controllers/record_gc.h"
 #include "domains_fixture.h"
 
@@ -25,6 +26,28 @@ TEST_F(DomainsTest, AMoveOutlastsItsCoordinatorAndKeepsOtherDrainsFromItsGuest) 
     EXPECT_EQ(ended.result(), proto::DrainRecord::DRAINED);
     EXPECT_FALSE(ended.safe_to_switch_off());
     EXPECT_EQ(vm().host(), kDestination);
+  });
+}
+
+TEST_F(DomainsTest, AGuestThatStopsAfterItsMoveWasStillMoved) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start(move_of("web", kDestination));
+    co_await finish(started);
+    racks_->libvirt(kDestination).domains.clear();
+    co_await eventually([&] { return cluster().records.guest("web") == nullptr; });
+    EXPECT_THAT(gone_guests(cluster().records, *cluster().ledger.drains.find(started.id())),
+                testing::IsEmpty());
+  });
+}
+
+TEST_F(CoordinatorTest, AHostsOwnDrainCountsAfterItsCordonHasEndedWithItsRacks) {
+  test([&]() -> Task<> {
+    for (const auto* place : {"r1-h01", "r1"}) co_await drain(place, "r2");
+    for (const auto* place : {"r1", "r1-h01"}) co_await cordon(place, false);
+    api::DrainRequest back;
+    back.add_return_to("r1-h01");
+    co_await finish(co_await start(back));
+    EXPECT_EQ(guests_in("r1-h01"), 4);
   });
 }
 

@@ -147,11 +147,11 @@ def test_the_store_is_rebuilt_without_a_member_that_obstructs_its_removal(lab):
         now = json.loads(lab.gangway("status", "--json").stdout)
         if now["disputes"]:
             lab.gangway("store", "accept", now["store_id"])
-        return drain.poll() is not None
+        return not now["disputes"] and all(host["live"] for host in now["hosts"])
 
     wait_for(lambda: healthy(lab) == set(survivors))
     check_is_cut_off(lab, gone, survivors[0])
     assert lab.vms().keys() == guests.keys()
-    drain = lab.start_drain("r01")
+    wait_for(lambda: json.loads(lab.gangway("status", "--json").stdout)["disputes"])
     wait_for(hosts_follow)
-    assert drain.returncode == 0
+    assert lab.start_drain("r01").wait(120) == 0

@@ -322,6 +322,12 @@ Task<Plan> place_guests(const ClusterView& cluster, const Survey& survey, PlanRe
     const auto has_gone = [&](auto& each) { return cluster.records.guest(each.guest) == nullptr; };
     std::erase_if(request.waiting, has_gone);
     std::erase_if(request.underway, has_gone);
+    // An open drain may have moved a dry run's guest meanwhile.
+    const bool is_dry_run = cluster.ledger.drains.find(request.drain.gang().id()) == nullptr;
+    std::erase_if(request.waiting, [&](const auto& each) {
+      const std::string& host = cluster.records.guest(each.guest)->owner();
+      return is_dry_run && !cluster.records.evicts(request.drain, each.guest, host);
+    });
     const Time began = now();
     Planner planner(cluster, survey, request);
     cluster.next_plan = now() + std::min<Duration>(now() - began, 1s);

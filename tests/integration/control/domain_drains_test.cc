@@ -1,3 +1,4 @@
+#include "control/drain/planner.h"
 #include "control/requests/staging_api.h"
 #include "domains_fixture.h"
 #include "proto/definitions.pb.h"
@@ -48,6 +49,17 @@ TEST_F(DomainDrainsTest, ADryRunPlansNoTwoDomainsOfOneNameOntoOneHost) {
     EXPECT_THAT(outcomes,
                 testing::UnorderedElementsAre("r2-h02", "r2-h03",
                                               testing::HasSubstr("another domain of that name")));
+  });
+}
+
+TEST_F(DomainDrainsTest, APlanLeavesOutAGuestThatHasMovedWhileItWaited) {
+  test([&]() -> Task<> {
+    const api::Drain ended = co_await drain("r1-h01", "r2");
+    PlanRequest asked{.drain = *cluster().ledger.drains.find(ended.id())};
+    asked.drain.mutable_gang()->set_id("d-dry-run");
+    asked.waiting.push_back({"r1-h01-g01"});
+    const Survey survey(cluster());
+    EXPECT_EQ((co_await place_guests(cluster(), survey, asked)).steps.size(), 0);
   });
 }
 

@@ -121,13 +121,15 @@ ReportFile::ReportFile(const std::string& path) : path_(path) {
 void ReportFile::write(const google::protobuf::Message& report) const {
   if (!*this) return;
   const std::string text = print_json(to_json(report), 2) + "\n";
-  if (!exists(path_)) File::open(path_, O_WRONLY | O_CREAT, 0644);  // so that the umask applies
+  File made;
+  if (!exists(path_)) made = File::open(path_, O_WRONLY | O_CREAT, 0644);
+  const File& file = made.descriptor() >= 0 ? made : file_;
   const auto status = std::filesystem::symlink_status(path_);
   const Path folder = std::filesystem::absolute(path_).parent_path();
   if (is_regular_file(status) && ::access(folder.c_str(), R_OK | W_OK) == 0)
     return replace_file(path_, text, static_cast<int>(status.permissions()));
-  std::ignore = ::ftruncate(file_.descriptor(), 0);  // which fails for a pipe
-  file_.write(as_bytes(text));
+  std::ignore = ::ftruncate(file.descriptor(), 0);  // which fails for a pipe
+  file.write(as_bytes(text));
 }
 
 api::Report fetch_report(Client& client, const std::string& drain) {

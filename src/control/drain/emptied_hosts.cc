@@ -25,14 +25,6 @@ std::map<std::string, etcd::Revision> last_emptied(const Records& records) {
   return emptied;
 }
 
-Names drained_hosts(const Records& records) {
-  Names hosts;
-  for (const auto& [host, revision] : last_emptied(records)) {
-    if (is_cordoned_since(records, host, revision)) hosts.insert(host);
-  }
-  return hosts;
-}
-
 Names hosts_last_seen_empty(const Records& records) {
   Names hosts;
   for (const auto& [host, revision] : last_emptied(records)) {

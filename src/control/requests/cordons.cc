@@ -1,6 +1,5 @@
 #include "control/requests/cordons.h"
 
-#include "control/drain/emptied_hosts.h"
 #include "control/requests/drain_request.h"
 #include "control/roll/going_down.h"
 
@@ -16,10 +15,11 @@ void check_not_draining(const Records& records, const std::string& place) {
   }
 }
 
-// Adds the end of the present cordon, and keeps only those ends that a drain's return may ask for.
+// Adds the end of the present cordon, and keeps only the earlier ends that a drain's return may ask
+// for.
 void note_reopening(const Records& records, const std::string& place, proto::PlaceRecord& record) {
   record.add_reopened_after(records.ledger.cache.revision());
-  std::set<int64_t> kept;
+  std::set<int64_t> kept{records.ledger.cache.revision()};
   for (const auto& [id, drain] : records.ledger.drains.all()) {
     const auto end = reopening_after(record, drain.record);
     if (end && has(drain.record.places(), place)) kept.insert(*end);
@@ -38,11 +38,10 @@ std::optional<int64_t> reopening_after(const proto::PlaceRecord& place,
 void check_may_move_definitions(const Records& records, const proto::DrainRecord& drain,
                                 const std::string& holder) {
   if (!drain.moves_definitions()) return;
-  const Names drained = drained_hosts(records);
   for (const std::string& host : records.hosts_in(drain)) {
     const std::string why = why_going_down(records, records.rack_of(host));
     if (!why.empty()) throw Error(Error::kConflict, "{}", why);
-    if (!drained.contains(host)) continue;
+    if (!records.may_be_switched_off(host)) continue;
     for (const std::string& place : {host, records.rack_of(host)}) {
       const auto others = ledger::other_holders(records.place(place), holder);
       if (others.empty()) continue;
@@ -66,6 +65,15 @@ void stage_cordon(const Records& records, etcd::Transaction& to, const std::stri
               ledger::take_cordon(records.place(place), holder, records.ledger.cache.revision()));
 }
 
+void stage_cordon_for_roll(const Records& records, etcd::Transaction& to, const std::string& rack,
+                           const std::string& started_by) {
+  const int64_t revision = records.ledger.cache.revision();
+  const std::string owner = owner_of_rolls_cordon(records, rack);
+  proto::PlaceRecord record = records.place(rack);
+  if (!owner.empty() && owner != started_by) record = ledger::take_cordon(record, owner, revision);
+  stage_place(records, to, rack, ledger::take_cordon(record, ledger::kRoll, revision));
+}
+
 Uncordon::Uncordon(const Records& records, const Names& places, ledger::Release release)
     : records_(records), release_(std::move(release)) {
   for (const std::string& place : places) takings_[place] = records.place(place).takings();
@@ -79,8 +87,9 @@ std::map<std::string, proto::PlaceRecord> Uncordon::check() const {
     check_not_draining(records_, place);
     ledger::Release release = release_;
     release.takings = takings;
+    const std::string owner = owner_of_rolls_cordon(records_, place);
     release.spares_roll =
-        release.holder != ledger::kRoll && is_in_anothers_roll(records_, place, release.holder);
+        release.holder != ledger::kRoll && !owner.empty() && owner != release.holder;
     release.going_down = why_going_down(records_, place);
     after[place] = ledger::release_cordon(place, records_.place(place), release);
     const std::string& rack = records_.rack_of(place);

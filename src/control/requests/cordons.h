@@ -10,6 +10,9 @@ void stage_place(const Records& records, etcd::Transaction& to, const std::strin
                  proto::PlaceRecord record);
 void stage_cordon(const Records& records, etcd::Transaction& to, const std::string& place,
                   const std::string& holder);
+// For a new roll of this administrator's. Another's cancelled roll leaves its cordon to its owner.
+void stage_cordon_for_roll(const Records& records, etcd::Transaction& to, const std::string& rack,
+                           const std::string& started_by);
 
 // The store's revision as the cordon ended under which this drain emptied the place, if that is
 // stored.

@@ -169,7 +169,8 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
   api::Cordon give_up;
   give_up.set_cordoned(false);
   for (const auto& [place, after] : own_cordons.check()) {
-    if (after.cordoned() && holder != ledger::kRoll) give_up.add_places(place);
+    if (after.cordoned() && holder != ledger::kRoll)
+      *give_up.mutable_places() = request.return_to();
   }
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   resolve_deadline(request);

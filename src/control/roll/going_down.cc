@@ -42,17 +42,20 @@ Names racks_going_down(const Records& records) {
   return racks;
 }
 
-bool is_in_anothers_roll(const Records& records, const std::string& rack,
-                         const std::string& actor) {
+std::string owner_of_rolls_cordon(const Records& records, const std::string& rack) {
+  if (!has(records.place(rack).holders(), ledger::kRoll)) return "";
   const auto is_out = [&](const api::Roll::Rack& each) {
     return each.name() == rack && each.step() != api::Roll::Rack::WAITING &&
            each.step() != api::Roll::Rack::DONE;
   };
-  return std::ranges::any_of(records.rolls.all(), [&](const auto& each) {
-    const auto& [roll, revision] = each.second;
-    return roll.started_by() != actor && revision >= records.place(rack).cordoned_after() &&
-           std::ranges::any_of(roll.racks(), is_out);
-  });
+  std::string owner;
+  etcd::Revision latest = records.place(rack).cordoned_after();
+  for (const auto& [id, stored] : records.rolls.all()) {
+    if (stored.revision < latest || std::ranges::none_of(stored.record.racks(), is_out)) continue;
+    latest = stored.revision;
+    owner = stored.record.started_by();
+  }
+  return owner;
 }
 
 std::string why_going_down(const Records& records, const std::string& rack) {

@@ -14,8 +14,8 @@ Names unheard_hosts(const Records& records, const api::Roll& roll, const api::Ro
 
 Names racks_going_down(const Records& records, const api::Roll& roll);
 Names racks_going_down(const Records& records);
-// Whether the rack's present cordon is that of a roll which somebody else has started.
-bool is_in_anothers_roll(const Records& records, const std::string& rack, const std::string& actor);
+// Who has started the roll for which the rack is cordoned. Empty if there is none.
+std::string owner_of_rolls_cordon(const Records& records, const std::string& rack);
 // Names the roll, and what ends the doubt. Empty if the rack is not among those.
 std::string why_going_down(const Records& records, const std::string& rack);
 

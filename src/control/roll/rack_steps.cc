@@ -16,7 +16,6 @@ void set_step(Roll::Rack& rack, Roll::Rack::Step step) {
   if (step != Roll::Rack::DRAINING && step != Roll::Rack::RETURNING) return;
   rack.set_request_id(random_id());
   rack.clear_drain();
-  if (step == Roll::Rack::RETURNING) rack.clear_boots();
 }
 
 void count_work(Roll::Rack& rack, int64_t until_unix_ms) {

@@ -109,8 +109,10 @@ Task<> Roller::advance(api::AdvanceRoll request) {
         cluster_.ledger.hosts.unreadable().empty()) {
       co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
     }
-    if (is_at(rack, Rack::BOOTING)) co_await await_hosts(rack);
-    if (is_at(rack, Rack::RETURNING)) co_await reopen(rack);
+    // A rack keeps its boots after the check if a host has fallen silent in it.
+    if (is_at(rack, Rack::BOOTING) || (is_at(rack, Rack::RETURNING) && !rack.boots().empty()))
+      co_await await_hosts(rack);
+    if (is_at(rack, Rack::RETURNING) && rack.boots().empty()) co_await reopen(rack);
   }
   if (roll_.state() == Roll::RUNNING) co_await start_next_racks();
   for (Rack& rack : *roll_.mutable_racks()) {
@@ -161,6 +163,7 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   }
   if (const Names due = reboots_due(cluster_.records, roll_, rack); is_check && !due.empty())
     co_return co_await stop(rack, Roll::HOSTS, *due.begin() + " is about to go down");
+  if (is_check && unheard_hosts(cluster_.records, roll_, rack).empty()) rack.clear_boots();
   co_await enter(rack, is_check ? Rack::RETURNING : Rack::BOOTING,
                  is_check ? "" : "its command has succeeded");
 }
@@ -199,7 +202,8 @@ Task<> Roller::start_next_racks() {
   const Names names(next.places().begin(), next.places().end());
   for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
   const StageMore cordon = [&](etcd::Transaction& to) {
-    for (const std::string& name : names) stage_cordon(cluster_.records, to, name, ledger::kRoll);
+    for (const std::string& name : names)
+      stage_cordon_for_roll(cluster_.records, to, name, roll_.started_by());
   };
   co_await save_with("", "", cordon);
 }
@@ -299,6 +303,10 @@ Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
   const std::string before = rack.SerializeAsString();
   const std::string why = co_await why_hosts_are_not_back(cluster_, roll_, rack);
+  if (why.empty() && rack.step() == Rack::RETURNING) {
+    rack.clear_boots();
+    co_return co_await enter(rack, Rack::RETURNING, "its hosts are back");
+  }
   if (rack.SerializeAsString() != before) co_await save("", "");
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
   co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);

@@ -1,4 +1,5 @@
 // What a cordon keeps from a host besides guests, and what is known of a host after its drain.
+#include "control/requests/roll_api.h"
 #include "domains_fixture.h"
 
 namespace gangway::control {
@@ -40,6 +41,58 @@ TEST_F(DrainedHostsTest, OnlyWhoeverWasToldSafeMayMoveItsDefinitionsAfterwards) 
     EXPECT_EQ(co_await failure_of(drain_api().plan_drain(asked, "bob")), Error::kConflict);
     EXPECT_EQ(co_await failure_of(drain_api().start_drain(asked, "bob")), Error::kConflict);
     EXPECT_TRUE((co_await finish(co_await start(asked))).safe_to_switch_off());
+  });
+}
+
+// Rolls r2, which has no guests.
+class RolledRackTest : public CoordinatorTest {
+ protected:
+  using Rack = api::Roll::Rack;
+
+  Task<> start_roll(std::string actor) {
+    api::RollRequest request;
+    request.add_racks("r2");
+    request.set_runner(random_id());
+    next_.set_id((co_await RollApi(coordinator()).start(request, actor)).id());
+    next_.set_runner(request.runner());
+  }
+  Task<Rack> advance_to(Rack::Step step) {
+    for (;; co_await sleep(10ms)) {
+      const Rack rack = (co_await RollApi(coordinator()).advance(next_, "ada")).racks(0);
+      next_.clear_outcomes();
+      if (rack.step() == Rack::RUNNING || rack.step() == Rack::CHECKING) {
+        next_.add_outcomes()->set_rack("r2");
+        next_.mutable_outcomes(0)->set_step(rack.step());
+      }
+      if (rack.step() >= step) co_return rack;
+    }
+  }
+
+  api::AdvanceRoll next_;
+};
+
+TEST_F(RolledRackTest, AHostThatFallsSilentInTheCheckHoldsIt) {
+  test([&]() -> Task<> {
+    co_await start_roll("ada");
+    co_await advance_to(Rack::CHECKING);
+    co_await go_away("r2-h02");
+    EXPECT_EQ((co_await advance_to(Rack::RETURNING)).waiting_for(), "r2-h02 does not answer");
+    racks_->set_away("r2-h02", false);
+    co_await advance_to(Rack::DONE);
+    EXPECT_FALSE(coordinator().records().place("r2").cordoned());
+  });
+}
+
+TEST_F(RolledRackTest, AnothersRollLeavesTheCordonOfACancelledOne) {
+  test([&]() -> Task<> {
+    co_await start_roll("ada");
+    co_await advance_to(Rack::CHECKING);
+    api::CancelRoll cancel;
+    cancel.set_id(next_.id());
+    co_await RollApi(coordinator()).cancel(cancel, "ada");
+    next_.Clear();
+    co_await start_roll("bob");
+    EXPECT_THAT((co_await advance_to(Rack::DONE)).cordoned_for(), ElementsAre("ada"));
   });
 }
 

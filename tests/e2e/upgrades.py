@@ -35,6 +35,8 @@ def readings(gangway, image, protocol):
 def assert_includes(new, old, path=""):
     """Replies may have gained fields, and lists may have grown. Safety is judged anew."""
     if isinstance(old, dict):
+        if (old.get("outcome"), old.get("abort_cause")) == ("COMMITTED", "FAULT"):
+            old = old | {"abort_cause": "NOT_ABORTED"}  # earlier releases gave the field's zero
         for key in old.keys() - {"safe_to_switch_off", "not_safe_because", "inactive_domains"}:
             if (key, old[key]) == ("other_holder", ""):  # a verdict no longer has this field
                 continue

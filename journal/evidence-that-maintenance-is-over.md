@@ -24,19 +24,12 @@ Each of these rules first had two copies that differed, and an independent revie
 
 | rule | where it is now | what that costs |
 |---|---|---|
-| Which reboots are due | `note_shutdowns()`, at a command's end, after `--ran` or `--rerun`, and in the wait for the hosts | A shutdown that is seen and then called off needs `--no-reboot` |
+| Which reboots are due | `note_shutdowns()`, at a command's end, after `--ran` or `--rerun`, in the wait for the hosts, and after the check | A shutdown that is seen and then called off needs `--no-reboot` |
 | Which control host is in a rack | `is_control_host_in()` | A control host on a host's machine is awaited under its own name, which `--no-reboot` needs too |
-| What a guest's home is | `cordon_ended()` | The store has no history of cordons, so this is an upper bound. A later cordon or cap of the old home makes it count as home again |
-| What a silent host may run | No old drain counts, for `host forget` or for `may_hide_domains()` | Under a new coordinator, a drained host that is off closes its rack to `--separate-racks` groups, raises `GangwayHostUnreachable`, and is a problem for `doctor`, until `confirm-off` |
+| What a guest's home is | `cordon_ended()` | A place's record keeps the ends of its cordons |
+| What a silent host may run | No old drain counts, for `host forget` or for `may_hide_domains()` | Under a new coordinator, a drained host that is off closes its rack to `--separate-racks` groups until `confirm-off` |
 
 ## What remains
 
 - **A reboot that waits in another service, without `--reboots`.** To the client and to every host, such a command looks just like `true`.
-- **A shutdown that the roll has not seen, without `--reboots`.** A silent host holds its rack only once it has answered. A control host that has no guests is never asked.
-- **A command that is stopped, and goes on later.** Gangway gives its rack no guest, however long that takes. A domain that somebody starts there with `virsh` is not protected, as in any slow command.
-  Killing the command when a domain appears would break each patch whose reboot starts a domain with autostart. `tests/defects/safe/stopped_command_goes_on_with_a_stale_safe.py` shows it.
-- **A control host's `rack` that resembles no rack.** The manual allows any name for a rack without hosts for guests. If each such name counted as any rack, a site with its control hosts in a management rack could drain no rack.
-- **A finished drain's list of inactive domains changes.** It is part of the answer "safe", which is asked afresh. A frozen list omitted a later definition: `tests/defects/answers/later_answer_omits_a_new_definition.py`.
-  `finished_drains_inactive_domains_change.py`, beside it, demands the opposite of the same field. Only a second field could serve both needs.
-- **A replica that was ordered just before a cordon still arrives.** No drain calls its host safe meanwhile. The ledger lists such an order just like a holder whose disk has failed,
-  and such a host is likely to be cordoned. To withdraw the order would forget a replica before enough others are whole. `tests/defects/safe/replica_enters_a_rack_after_its_cordon.py` shows it.
+- **[A command that is stopped, and goes on later.](bugs/stopped-command-goes-on-with-a-stale-safe.md)** Gangway gives its rack no guest, but a domain that somebody starts there with `virsh` is not protected.

@@ -68,9 +68,6 @@ Task<> Roller::take_over(api::RollRequest request) {
   roll_.set_state(Roll::RUNNING);
   roll_.clear_cause();
   roll_.clear_stopped_because();
-  roll_.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
-                                                      : 0);
-  if (request.until_unix_ms() != 0) roll_.set_until_unix_ms(request.until_unix_ms());
   const bool is_new = roll_.request().runner() == 0;
   replace_request(roll_, request);
   co_await save(listed(request.racks()), is_new ? "" : "goes on");
@@ -112,8 +109,10 @@ Task<> Roller::advance(api::AdvanceRoll request) {
         cluster_.ledger.hosts.unreadable().empty()) {
       co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
     }
-    if (is_at(rack, Rack::BOOTING)) co_await await_hosts(rack);
-    if (is_at(rack, Rack::RETURNING)) co_await reopen(rack);
+    // A rack keeps its boots after the check if a host has fallen silent in it.
+    if (is_at(rack, Rack::BOOTING) || (is_at(rack, Rack::RETURNING) && !rack.boots().empty()))
+      co_await await_hosts(rack);
+    if (is_at(rack, Rack::RETURNING) && rack.boots().empty()) co_await reopen(rack);
   }
   if (roll_.state() == Roll::RUNNING) co_await start_next_racks();
   for (Rack& rack : *roll_.mutable_racks()) {
@@ -164,6 +163,7 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   }
   if (const Names due = reboots_due(cluster_.records, roll_, rack); is_check && !due.empty())
     co_return co_await stop(rack, Roll::HOSTS, *due.begin() + " is about to go down");
+  if (is_check && unheard_hosts(cluster_.records, roll_, rack).empty()) rack.clear_boots();
   co_await enter(rack, is_check ? Rack::RETURNING : Rack::BOOTING,
                  is_check ? "" : "its command has succeeded");
 }
@@ -202,7 +202,8 @@ Task<> Roller::start_next_racks() {
   const Names names(next.places().begin(), next.places().end());
   for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
   const StageMore cordon = [&](etcd::Transaction& to) {
-    for (const std::string& name : names) stage_cordon(cluster_.records, to, name, ledger::kRoll);
+    for (const std::string& name : names)
+      stage_cordon_for_roll(cluster_.records, to, name, roll_.started_by());
   };
   co_await save_with("", "", cordon);
 }
@@ -211,8 +212,7 @@ Task<> Roller::start_next_racks() {
 Task<std::string> Roller::why_window_is_missed(api::DrainRequest next) {
   if (roll_.until_unix_ms() == 0) co_return "";
   const api::Plan plan = co_await DrainApi(coordinator_).plan_drain(next);
-  double drains =
-      std::max(plan.seconds(), plan.host_seconds()) * (roll_.request().return_guests() ? 2 : 1);
+  double drains = drain_seconds_of(roll_, plan);
   for (const Rack& rack : roll_.racks()) drains = std::max(drains, rack.drain_seconds());
   co_return why_too_late(roll_, drains);
 }
@@ -303,6 +303,10 @@ Task<> Roller::await_hosts(Rack& rack) {
   const api::RollRequest& request = roll_.request();
   const std::string before = rack.SerializeAsString();
   const std::string why = co_await why_hosts_are_not_back(cluster_, roll_, rack);
+  if (why.empty() && rack.step() == Rack::RETURNING) {
+    rack.clear_boots();
+    co_return co_await enter(rack, Rack::RETURNING, "its hosts are back");
+  }
   if (rack.SerializeAsString() != before) co_await save("", "");
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");
   co_await wait_or_stop(rack, from_seconds(request.host_timeout_seconds()), Roll::HOSTS, why);

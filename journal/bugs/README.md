@@ -5,6 +5,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest resumes with wrong memory (`memory`)
 
+- **Open:** [A source that loses power never makes its check](lost-source-never-makes-its-check.md)
+- **Open:** [Memory that changes at the destination after its check goes unnoticed](memory-changes-at-the-destination-after-its-check.md)
 - [A card that was unplugged in a move comes back](unplugged-card-comes-back.md)
 - [A domain resumes with zeros in place of its swapped-out memory](swapped-out-pages-arrive-as-zeros.md)
 - [A guest resumes with memory that is older or newer than its device state](memory-does-not-fit-device-state.md)
@@ -32,6 +34,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
 - [A domain that is migrated on just after it has arrived is left with no definition](arrived-domain-that-is-migrated-on-loses-its-definition.md)
 - [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
+- [A failed Prepare leaves a guest's disk to root if the daemon has died](failed-prepare-without-a-daemon-takes-the-disk.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A libvirtd that is killed as it ends a spare copy leaves a disk read-only on its host](killed-libvirtd-leaves-the-hooks-mount.md)
 - [A move drops the comments in a domain's metadata](move-drops-a-definitions-comments.md)
@@ -62,6 +65,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
+- **Open:** [The label of 0.2.0 cannot be told from an administrator's](old-label-cannot-be-told-from-an-administrators.md)
 - [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A daemon that is killed as it mounts a disk read-only leaves a writable mount](killed-daemon-leaves-a-mount-on-a-disk.md)
 - [A disk stays read-only on a host that has lost its `run_dir` in a move](disk-stays-read-only-after-a-lost-run-dir.md)
@@ -69,6 +73,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
 - [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
+- [A dry run vouches for a block device that is rewritten after it](dry-run-vouches-for-a-device-that-is-rewritten.md)
 - [A flattened disk keeps its deleted base](flattened-disk-keeps-its-deleted-base.md)
 - [A flattened disk shows its old base again](flattened-disk-shows-its-old-base-again.md)
 - [A guest chooses the file in `vm settle`'s advice](guest-chooses-the-file-of-a-settle.md)
@@ -86,6 +91,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A qcow2 image's data file is not compared if root cannot read the image](data-file-is-unchecked-under-root-squash.md)
 - [A rightly named disk keeps its old backing chain](named-disk-keeps-its-old-backing-chain.md)
 - [A settled domain reads another base image](settled-domain-reads-another-base-image.md)
+- [A settled domain reads another block device as its base image](settled-domain-reads-another-block-device.md)
 - [After a move, block copies, Nova's snapshots and reverts fail](moved-domain-keeps-a-label.md)
 - [An arrival takes a file of another arrival, or of a neighbour's next boot](two-arrivals-claim-one-file.md)
 - [An earlier source removes the link of a later move](earlier-source-removes-a-later-moves-link.md)
@@ -104,6 +110,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A restart starts a guest that runs already (`doubled`)
 
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
+- **Open:** [A rebooted host starts a domain that runs on a silent host](rebooted-host-starts-a-copy-beside-a-silent-host.md)
 - Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
 - Gone with its feature: [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
@@ -142,14 +149,17 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
 - [Running control daemons hide a restored store's age](control-daemons-hide-a-restored-stores-age.md)
 - [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
+- [Two `vm settle` at once make a domain startable on two hosts](two-settles-make-a-domain-startable-twice.md)
 - [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
 - [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
 - [`vm reboot` also lets the next restart pass a silent host](vm-reboot-opens-the-gate-for-the-next-loss.md)
 - [`vm settle` defines a domain that runs on a silent host](settle-doubles-a-domain-on-a-silent-host.md)
 - [`vm settle` defines a domain whose move had ended well](settle-brings-back-a-settled-domain.md)
+- [`vm settle` takes a host that the backup lacks for one that was forgotten](settle-takes-a-host-that-the-backup-lacks-for-forgotten.md)
 
 ## A domain is booted from the wrong state (`boot`)
 
+- **Open:** [A returned domain lacks what was changed on its lost destination](returned-domain-has-the-tpm-of-its-handover.md)
 - Gone with its feature: [A host takes its disk for an old one, although it is not](good-disk-is-taken-for-an-old-one.md)
 - Gone with its feature: [A host that has been set up anew boots an old definition](reinstalled-host-boots-an-old-definition.md)
 - Gone with its feature: [A host that returns with an old disk boots its domain from an old definition](old-disk-boots-an-old-definition.md)
@@ -163,6 +173,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A daemon that returns overwrites newer firmware variables](old-variables-overwrite-newer-ones.md)
 - [A definition goes to a host without its huge pages or its key](definition-cannot-start-at-its-destination.md)
 - [A definition that follows a snapshot keeps the old image's encryption](followed-disk-keeps-the-old-encryption.md)
+- [A definition that was put back gives a blank TPM](definition-that-was-put-back-gives-a-blank-tpm.md)
 - [A destination that loses power boots a moved domain with blank firmware variables](destination-boots-without-firmware-variables.md)
 - [A disk of the next boot that its own host serves is left behind](next-boots-disk-is-served-by-its-own-host.md)
 - [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
@@ -179,6 +190,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rebooted destination is settled with a blank TPM](rebooted-destination-is-settled-with-a-blank-tpm.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
 - [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
+- [A returned domain gets an old TPM, although its latest is back](returned-domain-is-settled-past-its-latest-tpm.md)
+- [A returned domain that is defined by hand gets a blank TPM](returned-domain-that-is-defined-by-hand-gets-a-blank-tpm.md)
+- [A returned transient domain gets a blank TPM on the host that ran it last](returned-transient-domain-gets-a-blank-tpm-where-it-ran-last.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
 - [A settled domain wakes from an old managed save](settled-domain-wakes-from-an-old-managed-save.md)
 - [A settled or returned domain starts on its old image](settled-domain-starts-on-its-old-image.md)
@@ -195,7 +209,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a commit into a pool's block volume, the stale overlay is booted](stale-overlay-on-a-block-volume-is-booted.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
 - [After a restore, `vm settle` gives a guest a blank TPM](settle-after-a-restore-gives-a-blank-tpm.md)
+- [After a restore, `vm settle` gives a transient domain the definition of an earlier move](settle-after-a-restore-gives-an-earlier-moves-definition.md)
+- [After a restore, `vm settle` takes the source's old TPM](restored-source-is-settled-with-an-old-tpm.md)
 - [After a restore, a settled domain gets an old TPM](settle-after-a-restore-gives-an-old-tpm.md)
+- [After a restore, a third host gets the definition of an earlier move](third-host-gets-an-earlier-moves-definition.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
 - [An older definition gives a settled domain a blank TPM](older-definition-gives-a-blank-tpm.md)
@@ -204,12 +221,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Domains that share a disk with `cache='unsafe'` are restarted on different hosts](domains-that-share-a-cached-disk-are-parted.md)
 - [The advised `vm settle` gives a guest old UEFI variables](advised-settle-gives-old-uefi-variables.md)
 - [The end of a leader's daemon goes unnoticed in a rack that is cut off](leader-of-a-cut-off-rack-ends-unnoticed.md)
+- [The state that --accept-state accepts is set aside](accepted-state-is-set-aside.md)
 - [`vm list` advises a host that has only an old definition](advised-settle-boots-an-old-definition.md)
 - [`vm settle --disk` takes a QED or VMDK image for a raw one](settle-takes-another-format-for-raw.md)
 - [`vm settle` brings back a retired domain's autostart](settle-brings-back-a-retired-domains-autostart.md)
 
 ## Gangway removes what is not its leftover (`deleting`)
 
+- **Open:** [A domain is shut off if its destination's daemon and QEMU die in Finish](domain-that-never-ran-at-its-destination-is-shut-off.md)
 - [A checkpoint of a domain that has just arrived is deleted](checkpoint-of-an-arrived-domain-is-deleted.md)
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
 - [A daemon that returns deletes the firmware variables of a domain that `virsh migrate` has brought](returning-daemon-deletes-a-migrated-domains-variables.md)
@@ -238,6 +257,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [After an upgrade, a backup of the store undefines a domain's only definition](old-note-lets-a-backup-undefine-a-domain.md)
 - [An `image prune` that is refused has already pruned some images](refused-prune-has-pruned-some-images.md)
+- [An accepted backup forgets an abort, and `vm settle` ends the guest](accepted-backup-forgets-an-abort.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
 - [An old note takes an unshelved instance away from its host](nova-old-note-takes-an-unshelved-instance-away.md)
 - [An old note unplugs a guest that has come back](nova-old-note-unplugs-a-running-guest.md)
@@ -253,10 +273,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`replace-definitions` removes a definition that nothing replaces](displaced-definition-is-lost.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
 - [`vm settle --all` undefines a domain's only definition](settle-all-undefines-the-only-definition.md)
+- [`vm settle` ends a guest that was suspended at its destination](settle-ends-a-guest-that-was-suspended-at-its-destination.md)
+- [`vm settle` on a destination that never ran the guest ends its only copy](settle-on-an-empty-destination-ends-the-only-copy.md)
 - [`vm settle` takes libvirt's dead entry for the guest](settle-gives-a-domain-to-a-dead-entry.md)
 
 ## A move misses what happens to its domain (`meanwhile`)
 
+- **Open:** [A guest that goes to sleep just before its pause is woken](guest-that-sleeps-before-its-pause-is-woken.md)
+- **Open:** [An abort lets a suspended guest run for a moment](abort-lets-a-suspended-guest-run.md)
 - **Open:** [`virsh destroy` at the source after the handover succeeds, and the guest runs on](destroy-of-the-spare-copy-is-lost.md)
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A suspend during a move is undone if libvirtd restarts](restart-of-libvirtd-undoes-a-suspend.md)
@@ -275,6 +299,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that goes to sleep just before its pause is killed](guest-that-sleeps-before-its-pause-is-killed.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A guest that powers off to restart just before its pause is killed](guest-that-powers-off-to-restart-is-killed.md)
+- [A port keeps an inactive binding if its instance is deleted in mid-move](nova-port-keeps-an-inactive-binding.md)
 - [A refused cold migration keeps its share in Placement](nova-refused-cold-migration-keeps-its-allocation.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
 - [A second live migration takes a moved guest's port and volume](nova-second-live-migration-takes-port-and-volume.md)
@@ -312,12 +337,15 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)
 - [One destination's hung disk stops a whole drain](one-hung-disk-stops-a-drain.md)
 - [One flipped bit in `epochs` keeps a guest down](flipped-bit-in-epochs-keeps-a-guest-down.md)
+- [Staged pages take more than `staging_disk`](staged-pages-pass-staging-disk.md)
 - [Storage that a domain has left stops its drain if it hangs](storage-that-a-domain-has-left-stops-its-drain.md)
 - [The daemon cannot start on a dead `data_dir`](dead-disk-keeps-the-daemon-down.md)
 
 ## The store is erased or stays down (`store`)
 
+- **Open:** [A revoked control host keeps its connection to a site's own etcd](revoked-control-host-keeps-its-connection-to-your-etcd.md)
 - Gone with its feature: [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
+- [A backup of protocol 6 from the middle of a move does not open](old-backup-with-a-move-does-not-open.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A certificate that only the second list revokes can still write to the store](etcd-reads-only-the-first-revocation-list.md)
@@ -356,6 +384,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A host that has been taken over harms others (`hostile`)
 
+- **Open:** [A host that no coordinator reaches keeps an isolated guest's staged pages](unreached-host-keeps-an-isolated-guests-staged-pages.md)
+- **Open:** [A hostile leader keeps a drain open with false progress](leader-reports-false-progress.md)
+- **Open:** [A hostile leader stalls its rack's stagings and repairs](leader-stalls-stagings-and-repairs.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
@@ -398,6 +429,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A revocation during a change of authority readmits those revoked before](change-of-authority-readmits-revoked-names.md)
 - [A revoked administrator's export goes on](revoked-administrator-goes-on-exporting.md)
 - [A revoked intermediate is still trusted](revoked-intermediate-is-still-trusted.md)
+- [A second list of revocations in DER is skipped in silence](appended-list-in-der-is-skipped.md)
 - [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
 - [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
 - [A store that has reached its quota takes no writes until an administrator clears its alarm](full-store-stays-down.md)
@@ -430,12 +462,22 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
+- **Open:** [A roll lifts the cordon of another administrator's cancelled roll](colleagues-roll-lifts-a-cancelled-rolls-cordon.md)
+- **Open:** [A roll reopens a rack whose host fell silent in its check](roll-reopens-a-rack-that-fell-silent-in-its-check.md)
 - **Open:** [A roll without `--reboots` misses a reboot that another service has queued](roll-misses-a-reboot-that-another-service-has-queued.md)
+- **Open:** [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
+- **Open:** [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
+- **Open:** [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
+- **Open:** [Definitions leave a safe host once its drain is no longer kept](definitions-leave-a-safe-host-once-its-drain-is-dropped.md)
+- [A backup has a silent host in its former rack, and its present rack is called safe](backup-has-a-silent-host-in-its-former-rack.md)
 - [A control host in `rack01` is not counted in `r01`](control-host-in-rack01-is-not-in-r01.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
+- [A control host whose `rack` resembles no rack counts as outside all](control-host-in-an-unknown-rack-counts-as-outside.md)
 - [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
+- [A drain outlives `store accept`, and fills a rack that was called safe](drain-outlives-store-accept.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
 - [A drained host is forgotten although it runs a domain](drained-host-is-forgotten-with-a-running-domain.md)
+- [A host for guests in `r1` is not in `r01`, and nothing warns of it](host-in-a-misspelt-rack-is-overlooked.md)
 - [A host is called safe while a later drain is to move its definitions](host-is-safe-while-its-definitions-are-to-move.md)
 - [A host is called safe while it runs a QEMU that no list has](qemu-outside-libvirts-list-is-called-safe.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
@@ -458,19 +500,24 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A repeated roll forgets that a reboot is due](repeated-roll-forgets-that-a-reboot-is-due.md)
 - [A replaced control host hides its successor's rack](replaced-control-host-hides-its-successors-rack.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
+- [A replica that was ordered before a cordon still enters that rack](replica-enters-a-rack-after-its-cordon.md)
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
 - [A roll does not wait for an ssh in the background](roll-does-not-wait-for-an-ssh-in-the-background.md)
+- [A roll goes on before a control host's reboot, once that rack's other hosts are forgotten](forgotten-host-ends-a-rolls-wait-for-its-control-host.md)
 - [A roll lifts the cordon of another's drain](roll-lifts-anothers-cordon.md)
+- [A roll misses a shutdown on a control host, on a silent host, or during its check](roll-misses-a-shutdown-that-it-has-not-asked-about.md)
 - [A roll of `r01` awaits no reboot of a control host in `rack01`](roll-awaits-no-reboot-of-a-control-host-in-rack01.md)
 - [A roll with `--reboots` awaits no control host](roll-awaits-no-control-hosts-reboot.md)
 - [A second loss of the store ends the wait for the hosts of the first](second-loss-ends-the-wait-of-the-first.md)
 - [An acceptance that was interrupted goes by an older mark when it is repeated](interrupted-acceptance-takes-an-older-mark.md)
 - [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
 - [An accepted backup repeats a drain that had ended](accepted-backup-repeats-a-drain.md)
+- [An administrator's `uncordon` lifts the cordon of another's roll](colleagues-return-lifts-a-stopped-rolls-cordon.md)
 - [An empty id is taken for the latest drain, which may be safe](empty-id-names-the-latest-drain.md)
 - [An instance starts on a host that was called safe](nova-chosen-host-is-called-safe.md)
 - [An interrupted return fills a rack that has since been called safe](abandoned-request-undoes-a-later-one.md)
 - [An old drain is taken for a silent host's list of domains](old-drain-is-taken-for-a-list-of-domains.md)
+- [Definitions are moved from a host that somebody else was told is safe](definitions-move-from-a-host-that-was-called-safe.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [In a fleet of domains, a backup calls a rack safe before hosts can dispute it](no-probation-in-a-fleet-of-domains.md)
 - [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
@@ -479,6 +526,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The mark of a store that was given up outranks those of the real one](mark-of-a-store-given-up-ends-the-wait.md)
 - [The source of an unconfirmed resize is called safe](nova-unconfirmed-resize-is-called-safe.md)
 - [Two drains each leave a definition to the other](two-drains-leave-a-definition.md)
+- [Two racks with control hosts are both called safe, once the hosts of the first are forgotten](rack-of-forgotten-hosts-hides-its-control-host.md)
 - [What a failed command has left in the background holds no rack](failed-commands-background-work-holds-no-rack.md)
 - [Without `--reboots`, a roll gives guests to a host that is about to go down](roll-reopens-a-rack-before-its-reboot.md)
 - [`host forget` goes by a silent host's last list](host-forget-goes-by-the-last-list.md)
@@ -573,6 +621,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest stays paused or throttled (`paused`)
 
+- **Open:** [A guest stays paused if its image is replaced on storage without hard links](image-without-hard-links-is-replaced-in-a-pause.md)
+- **Open:** [Storage that stalls as a guest is stopped freezes it](storage-stalls-as-the-guest-stops.md)
 - [A daemon that returns suspends a domain whose backup has replaced an overlay](old-list-of-images-suspends-a-domain.md)
 - [A domain stays paused for ever if the holder of its job is stalled for a moment](stalled-holder-keeps-a-domain-paused.md)
 - [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
@@ -582,9 +632,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that was stopped and continued in its move is suspended if libvirtd fails](old-stop-is-taken-for-a-suspend.md)
 - [A move stops a guest whose storage has stalled](stalled-storage-freezes-a-moving-guest.md)
 - [A pause before the root waits for the store if libvirtd restarts in it](failed-resume-waits-for-the-store.md)
+- [A pause begins on storage that reads but cannot flush](pause-begins-on-storage-that-cannot-flush.md)
 - [A paused arrival with many processors is taken to have run, and stays paused](hot-plug-is-taken-for-a-run.md)
 - [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
 - [Accepting one host erases every open move](accepting-one-host-erases-every-move.md)
+- [After a restore, `vm settle` refuses a transient domain, and advises itself](transient-domain-cannot-be-settled-after-a-restore.md)
 - [An abort freezes a guest whose storage has stalled unnoticed](abort-freezes-a-guest-with-stalled-storage.md)
 - [An abort while QEMU stops the guest leaves it paused for good](abort-as-qemu-stops-leaves-the-guest-paused.md)
 - [An arriving domain holds up other moves, under libvirt 11](arriving-domain-holds-up-other-moves.md)
@@ -595,25 +647,28 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
-- **Partly fixed:** [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A checkpoint that libvirt refuses keeps a move open](refused-checkpoint-keeps-a-move-open.md)
 - [A command waits for minutes on a coordinator that is stopped](command-waits-for-a-stopped-coordinator.md)
 - [A coordinator whose certificate is expired or revoked keeps its office](unfit-coordinator-keeps-its-office.md)
 - [A copy that a full disk refuses counts as a drain's progress](refused-copy-counts-as-progress.md)
 - [A daemon whose host gets its address late stays dead](daemon-stays-dead-after-a-late-address.md)
+- [A deleted optional volume keeps a domain in place](deleted-optional-volume-keeps-a-domain-in-place.md)
 - [A domain cannot be fully throttled on a busy host](throttle-fails-on-a-busy-host.md)
 - [A drain gives up early if one guest returns as another leaves](drain-gives-up-early.md)
 - [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
 - [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
 - [A drain gives up while an image of the next boot is read](drain-gives-up-while-a-next-boots-image-is-read.md)
+- [A drain gives up while an open image is compared](moves-fail-while-an-open-image-is-read.md)
 - [A drain gives up while an optional medium is read](drain-gives-up-while-an-optional-medium-is-read.md)
 - [A drain gives up without trying the healthy hosts](drain-tries-only-a-few-hosts.md)
 - [A drain stalls where Nova accepts few hosts](nova-refusals-stall-a-drain.md)
 - [A drain whose handovers are all undone gives up late](undone-handovers-keep-a-drain-running.md)
 - [A former source's lock keeps a guest from moving on](former-sources-lock-stops-the-next-move.md)
+- [A host joins the leader again that it has just deposed](host-rejoins-the-leader-that-it-has-deposed.md)
 - [A host takes no domain while one of its own has a file on a hung mount](hung-mount-of-a-neighbour-stops-arrivals.md)
 - [A host that has lost its `libvirt_uri` is never safe](host-without-libvirt-uri-signs-no-answer.md)
+- [A large reply of OpenStack's makes each coordinator lose its lease](nova-large-reply-stops-each-coordinator.md)
 - [A lock that a move leaves hangs libvirtd on NFS 3](held-lock-hangs-the-destinations-libvirtd-on-nfs3.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
@@ -625,14 +680,19 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A roll cannot go on once a rack is forgotten](roll-stops-at-a-forgotten-rack.md)
 - [A roll's polls lock a distant client out](rolls-polls-lock-a-distant-client-out.md)
 - [A source whose migration was archived is never safe again](nova-returned-source-is-never-safe-again.md)
+- [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
+- [A staging takes memory outside its budget](staging-takes-memory-outside-its-budget.md)
 - [A stalled drain never gives up while domains come and go](short-lived-domains-keep-a-drain-running.md)
 - [A stalled drain outlasts its 2 minutes while coordinators change](stall-begins-again-with-each-coordinator.md)
+- [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [Another drain's work keeps a stalled drain open](another-drains-work-keeps-a-stalled-drain-open.md)
 - [Idle connections to a host that has lost power are kept](idle-connections-outlast-their-host.md)
+- [Nested lists in a request crash the coordinator](nested-lists-crash-the-coordinator.md)
+- [Nobody ends a migration whose record and source are both lost](nova-lost-record-and-lost-source.md)
 - [One daemon that is over its `daemon_memory` leaves its rack without a leader](host-short-of-memory-closes-its-rack.md)
 - [One expired certificate closes a whole rack](expired-certificate-closes-a-rack.md)
 - [One hung mount stops the moves of all domains](one-hung-mount-stops-every-drain.md)
@@ -645,19 +705,33 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
+- **Open:** [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
+- **Open:** [A report lacks the pages of a source whose daemon has died](report-lacks-the-pages-of-a-dead-source.md)
+- **Open:** [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
+- **Open:** [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
+- **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
+- **Open:** [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
+- **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
+- **Open:** [Two cancelled rolls each keep the other's cordon](two-cancelled-rolls-each-keep-the-others-cordon.md)
+- **Open:** [Two returns of two racks each wait for the other](two-returns-of-two-racks-each-wait-for-the-other.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
 - [A backup is reported as a libvirtd that does not answer](backup-is-blamed-on-libvirtd.md)
 - [A client that follows the events misses some](follower-misses-events.md)
+- [A client that follows the events misses those after a restore](follower-misses-the-events-after-a-restore.md)
 - [A command waits for minutes on a coordinator that has lost power](command-waits-for-a-coordinator-that-has-lost-power.md)
+- [A committed move has the abort cause `FAULT`](committed-move-has-the-abort-cause-fault.md)
 - [A coordinator that starts after a record was damaged breaks the rules that it held](new-coordinator-ignores-a-damaged-record.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
+- [A cordon stays although all its holders have run `uncordon --return`](two-returns-each-wait-for-the-other.md)
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A domain of CloudStack's is moved behind its back](cloudstack-domain-is-moved.md)
+- [A domain that QEMU cannot migrate is tried for two minutes](vmdk-domain-is-retried-in-vain.md)
 - [A domain that returns within seconds is refused as unguarded](returning-domain-is-called-unguarded.md)
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A domain whose UEFI variables are behind another user's link passes the dry run, and never moves](dry-run-misses-variables-behind-a-link.md)
@@ -670,15 +744,23 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain's counts leave out a move whose record is unreadable](unreadable-move-is-missing-from-the-counts.md)
 - [A drain's metrics vanish when the next drain begins](next-drain-hides-the-metrics.md)
 - [A drain's summary does not say that pauses passed the limit](summary-omits-late-pauses.md)
+- [A drained host that is off raises an alert under a new coordinator](drained-host-raises-an-alert-under-a-new-coordinator.md)
 - [A dry run during a drain counts the images of moving guests twice](dry-run-counts-a-moving-guests-disk-twice.md)
+- [A dry run during a drain lists a move from a host to itself](dry-run-moves-a-guest-to-its-own-host.md)
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
+- [A finished drain forgets which domains it left behind](finished-drain-forgets-its-inactive-domains.md)
 - [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A guest is listed as paused while its host's threads hang](running-guest-is-listed-as-paused.md)
 - [A guest that stands still is listed as running](guest-that-stands-still-is-listed-as-running.md)
+- [A hook is told `stopped` of a domain that runs on a third host](hook-is-told-that-a-settled-domain-stopped.md)
 - [A hook is told that a settled guest has stopped](hook-is-told-that-a-settled-guest-has-stopped.md)
 - [A host that a new coordinator has never heard counts as empty](unlisted-host-counts-as-empty.md)
 - [A host that was confirmed off boots unheard, and its rack is called safe](host-boots-unheard.md)
+- [A host that was cordoned after the drain of its rack gets no guest back](return-to-a-repaired-host-is-refused.md)
+- [A label whose name is mistyped is ignored in silence](mistyped-label-is-ignored.md)
+- [A late hook is told that a stopped guest is on its destination](late-hook-is-told-that-a-stopped-guest-runs.md)
+- [A late hook misses a `virsh migrate`](late-hook-misses-a-virsh-migrate.md)
 - [A late hook names a host that the guest has left](late-hook-names-a-host-that-the-guest-has-left.md)
 - [A later answer omits a domain that was defined since the drain](later-answer-omits-a-new-definition.md)
 - [A member of the store counts as down while the lead passes to another](member-counts-as-down-as-the-lead-passes.md)
@@ -687,22 +769,36 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
 - [A mistyped name leaves some domains labelled](mistyped-name-leaves-some-domains-labelled.md)
 - [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
+- [A null in a list makes a request apply to all racks or guests](null-in-a-list-lifts-its-limit.md)
+- [A null in place of a list lifts its limit](null-for-a-list-lifts-its-limit.md)
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
+- [A refused or interrupted command leaves an empty report](refused-command-leaves-an-empty-report.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
+- [A repeated `request_id` drains a rack again, if its drain used a staging](repeat-of-a-staged-drain-drains-again.md)
+- [A repeated `stage` succeeds without a new guest](repeated-stage-omits-a-new-guest.md)
 - [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
 - [A repeated request is refused, or is carried out again](repeated-request-is-judged-anew.md)
+- [A repeated return says that every guest is back, and omits one](repeated-return-forgets-a-hosts-own-drain.md)
+- [A repeated roll forgets how long it has waited for hosts](repeated-roll-forgets-its-wait-for-hosts.md)
 - [A reported pause runs on while its daemon is dead](pause-runs-on-while-its-daemon-is-dead.md)
 - [A request's id that is used again gets the answer of another drain](reused-request-id-gets-another-drain.md)
 - [A request's second write undoes a later request](late-second-write-undoes-a-later-request.md)
 - [A return leaves guests away, or takes them to the wrong rack](return-forgets-where-guests-came-from.md)
 - [A return omits a guest for an old drain's sake](return-omits-a-guest-for-an-old-drains-sake.md)
+- [A return omits a guest whose old home is cordoned again](return-omits-a-guest-whose-old-home-is-cordoned-again.md)
 - [A return takes a guest from its home once a record has been dropped](return-takes-a-guest-from-home-once-a-record-is-dropped.md)
 - [A return takes a guest that `vm move` has brought home](return-takes-a-guest-that-was-moved-home.md)
 - [A roll misjudges its window](roll-misjudges-its-window.md)
+- [A roll stages its next racks into each other](roll-stages-into-a-rack-that-it-drains-too.md)
+- [A roll succeeds without the racks that follow `--no-reboot`](no-reboot-swallows-the-racks-of-a-roll.md)
 - [A roll's dry run hides what the roll will do](rolls-dry-run-has-its-own-checks.md)
+- [A roll's dry run passes a window that is too short](roll-dry-run-ignores-its-window.md)
+- [A script for 0.2.0 that drains a rack before its roll stops, and the changelog has no step](roll-keeps-its-own-administrators-cordon.md)
 - [A shut-off domain with its memory in MB is called no domain](decimal-memory-is-refused.md)
+- [A source logs "moved to" for a move whose outcome is unknown](source-logs-a-move-whose-outcome-is-unknown.md)
+- [A staging of 0.2.0 is called lost after the upgrade](upgraded-staging-is-called-lost.md)
 - [A stopped roll is not shown, and a skipped staging is not explained](roll-is-silent-about-its-state.md)
 - [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)
 - [A suspended domain that has run is refused as one that has not](suspended-domain-that-has-run-is-refused.md)
@@ -717,6 +813,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An open `vm move` takes its guest again](open-move-takes-its-guest-again.md)
 - [An open tray is taken for stalled storage](open-tray-is-taken-for-stalled-storage.md)
 - [An unfinished Prepare is taken for a definition](unfinished-prepare-is-taken-for-a-definition.md)
+- [An unknown label takes a domain out of its group](unknown-label-takes-a-domain-out-of-its-group.md)
 - [An unreadable record relaxes a rule](unreadable-record-relaxes-a-rule.md)
 - [Commands take an unreadable record for none](commands-take-an-unreadable-record-for-none.md)
 - [Events name nobody for an administrator whose name is a BMPString](name-that-is-not-utf8-is-lost.md)
@@ -724,6 +821,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Lists trust an inventory that is old or incomplete](lists-trust-an-incomplete-inventory.md)
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
 - [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
+- [The API drops the second value of a parameter](second-filter-is-dropped.md)
 - [The advised `vm settle` names a disk that it refuses](advised-settle-names-a-disk-that-it-refuses.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
@@ -731,6 +829,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
 - [The dry run asks to be repeated for ever](dry-run-waits-for-a-reading-that-never-ends.md)
 - [The dry run does not ask about all disks of a domain that has many](dry-run-misses-a-disk-among-many.md)
+- [The dry run misses an optional medium or a block device with other content](dry-run-misses-another-optional-medium.md)
 - [The dry run passes a base image that differs only outside its sample](dry-run-misses-a-difference-outside-the-sample.md)
 - [The dry run passes a domain that every attempt to move it fails on](dry-run-misses-what-a-destination-refuses.md)
 - [The dry run passes a pool's volume that has other content at each destination](dry-run-misses-a-volume-of-other-content.md)
@@ -738,10 +837,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The dry run plans a move for a guest that cannot be started](dry-run-plans-a-guest-that-stays-down.md)
 - [The hook is told that a stopped domain has stayed](hook-is-told-that-a-stopped-domain-stayed.md)
 - [The order of NFS mounts keeps domains from moving](order-of-nfs-mounts-keeps-domains-in-place.md)
+- [The repeat of a roll's first request runs the whole roll again](repeat-of-a-rolls-first-request-starts-it-again.md)
+- [The repeat of a staged drain that is no longer kept drains its rack again](repeat-of-a-dropped-staged-drain-drains-again.md)
 - [The wait of a hedged request overflows](hedged-requests-wait-overflows.md)
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Three commands' helps list no exit statuses](help-lists-no-exit-statuses.md)
 - [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)
+- [Two drains put the definitions of a group that is to be kept apart on one host](two-drains-put-a-groups-definitions-on-one-host.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
 - [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
@@ -761,7 +863,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [`vm definition` prints a renamed domain's XML under its old name](definition-of-a-renamed-namesake.md)
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
+- [`vm label --isolated` succeeds, and leaves invalid labels](label-succeeds-and-stays-invalid.md)
+- [`vm list` with an empty group or tenant lists every guest](empty-filter-lists-every-guest.md)
 - [`vm move` joins a drain that has finished with its guest](move-joins-a-drain-that-has-finished-with-its-guest.md)
+- [`vm move` says that a guest which it has moved "was not moved"](moved-guest-is-called-not-moved.md)
 - [`vm move` succeeds for a guest on a dead host](move-succeeds-for-a-guest-on-a-dead-host.md)
 - [`vm reboot` of a running guest succeeds, and does nothing](vm-reboot-succeeds-and-reboots-nothing.md)
 - [`vm reboot` takes an automatic restart for its own](vm-reboot-takes-a-restart-for-its-own.md)
@@ -770,6 +875,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The cap is passed (`cap`)
 
+- **Open:** [A frozen daemon's bytes pass a new leader's cap](frozen-senders-bytes-pass-a-new-leaders-cap.md)
+- **Open:** [A member of a site's own etcd catches up past the cap](own-etcd-catches-up-past-the-cap.md)
+- **Open:** [A store that has grown passes a cap by itself](grown-store-alone-passes-the-cap.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
 - [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
 - [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
@@ -781,17 +889,21 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A long request to the ledger leaves faster than its grant allows](long-request-passes-its-grant.md)
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
 - [A lower cap is acknowledged, and a rack that is cut off from the coordinator passes it](lowered-cap-does-not-reach-a-rack.md)
+- [A lower cap is acknowledged, and a staging between two silent racks passes it](staging-passes-a-lowered-cap-in-silent-racks.md)
 - [A member of the store that catches up passes its rack's cap](store-catches-up-past-the-cap.md)
 - [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
+- [A repeated `stage` acknowledges a lower cap that no rack has yet](repeated-stage-acknowledges-a-cap-that-no-rack-has.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
 - [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
 - [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
+- [Nova migrates an instance by itself if it acts late on Gangway's request](nova-late-request-passes-the-cap.md)
 - [Some handshakes take no grant](handshakes-take-no-grant.md)
 - [`--cpu` holds on average, and not in each second](cpu-limit-is-passed-in-a-second.md)
 
 ## Pages cross twice (`resends`)
 
+- **Open:** [Large option ROMs cross with each domain](large-option-roms-cross-with-each-domain.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
@@ -807,6 +919,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Pages are pulled again when their instance dies](pages-are-pulled-again-after-their-instance-dies.md)
 - [Pausing a drain throws away pages that have crossed](pause-throws-away-pages-that-have-crossed.md)
 - [Resends go uncounted, and the count is called exact](resends-of-unasked-senders-are-not-counted.md)
+- [Staged pages are erased for room, and cross twice](staged-pages-are-erased-for-room-and-cross-twice.md)
 
 ## A test fails by chance (`chance`)
 

@@ -16,9 +16,6 @@ constexpr size_t kMeasurements = 3;  // one alone has been off by three times
 // too.
 constexpr double kCostOfSplitPages = 1.25;
 constexpr Duration kRestOfPause = 40ms;
-// libvirt stops a domain, and QEMU saves and loads its devices. The smallest domain needs several
-// times this (journal/bugs/dry-run-accepts-a-pause-that-no-domain-can-meet.md).
-constexpr Duration kLeastPauseOfDomain = 10ms;
 constexpr Duration kMaxWaitForTurn = 1s;
 // To save, hash and load a device state, apart from the network (journal/device-state.md).
 constexpr double kDeviceBytesPerSecond = 100e6;
@@ -66,10 +63,6 @@ Task<> PauseForecast::add_devices(guest::LocalGuest& guest, double cap_bytes_per
   devices = from_seconds(state.bytes / kDeviceBytesPerSecond);
   if (cap_bytes_per_second > 0)
     devices += from_seconds(state.compressed_bytes / cap_bytes_per_second);
-  if (guest.definition().has_libvirt()) {
-    shortest = std::max(shortest, kLeastPauseOfDomain);
-    min_limit = std::max(min_limit, kLeastPauseOfDomain);
-  }
   if (state.bytes == 0) co_return;
   shortest = std::max(shortest, kRestOfPause) + devices;
   min_limit = std::max(min_limit, kRestOfPause) + devices;

@@ -156,6 +156,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [cost-of-protocol-8.md](cost-of-protocol-8.md) | What the fixes since 0.2.0 cost the main job |
 | [record-of-protocol-8.md](record-of-protocol-8.md) | The record of protocol 8, against each promise |
 | [review-of-tests-of-protocol-8.md](review-of-tests-of-protocol-8.md) | Are the tests that changed with protocol 8 as strict as before? |
+| [campaigns-of-protocol-8.md](campaigns-of-protocol-8.md) | The long campaigns on protocol 8 |
+| [record-of-stagings-and-rolls.md](record-of-stagings-and-rolls.md) | The record of stagings and rolls, against each promise |
 | [review-of-the-tests-of-cordons.md](review-of-the-tests-of-cordons.md) | Are the changed tests of cordons, rolls and the store as strict as before? |
 | [review-of-the-tests-of-moves.md](review-of-the-tests-of-moves.md) | Review of the changed tests of moves |
 | [review-of-the-tests-of-recovery.md](review-of-the-tests-of-recovery.md) | Review of the tests that changed with the recovery from a lost host |

@@ -462,13 +462,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
-- **Open:** [A roll lifts the cordon of another administrator's cancelled roll](colleagues-roll-lifts-a-cancelled-rolls-cordon.md)
 - **Open:** [A roll reopens a rack whose host fell silent in its check](roll-reopens-a-rack-that-fell-silent-in-its-check.md)
 - **Open:** [A roll without `--reboots` misses a reboot that another service has queued](roll-misses-a-reboot-that-another-service-has-queued.md)
 - **Open:** [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
 - **Open:** [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
 - **Open:** [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
-- **Open:** [Definitions leave a safe host once its drain is no longer kept](definitions-leave-a-safe-host-once-its-drain-is-dropped.md)
 - [A backup has a silent host in its former rack, and its present rack is called safe](backup-has-a-silent-host-in-its-former-rack.md)
 - [A control host in `rack01` is not counted in `r01`](control-host-in-rack01-is-not-in-r01.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
@@ -504,6 +502,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
 - [A roll does not wait for an ssh in the background](roll-does-not-wait-for-an-ssh-in-the-background.md)
 - [A roll goes on before a control host's reboot, once that rack's other hosts are forgotten](forgotten-host-ends-a-rolls-wait-for-its-control-host.md)
+- [A roll lifts the cordon of another administrator's cancelled roll](colleagues-roll-lifts-a-cancelled-rolls-cordon.md)
 - [A roll lifts the cordon of another's drain](roll-lifts-anothers-cordon.md)
 - [A roll misses a shutdown on a control host, on a silent host, or during its check](roll-misses-a-shutdown-that-it-has-not-asked-about.md)
 - [A roll of `r01` awaits no reboot of a control host in `rack01`](roll-awaits-no-reboot-of-a-control-host-in-rack01.md)
@@ -518,6 +517,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An interrupted return fills a rack that has since been called safe](abandoned-request-undoes-a-later-one.md)
 - [An old drain is taken for a silent host's list of domains](old-drain-is-taken-for-a-list-of-domains.md)
 - [Definitions are moved from a host that somebody else was told is safe](definitions-move-from-a-host-that-was-called-safe.md)
+- [Definitions leave a safe host once its drain is no longer kept](definitions-leave-a-safe-host-once-its-drain-is-dropped.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [In a fleet of domains, a backup calls a rack safe before hosts can dispute it](no-probation-in-a-fleet-of-domains.md)
 - [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
@@ -706,7 +706,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A command or a report says what is not so (`answers`)
 
 - **Open:** [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
-- **Open:** [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
 - **Open:** [A report lacks the pages of a source whose daemon has died](report-lacks-the-pages-of-a-dead-source.md)
 - **Open:** [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
 - **Open:** [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
@@ -714,8 +713,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
 - **Open:** [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
-- **Open:** [Two cancelled rolls each keep the other's cordon](two-cancelled-rolls-each-keep-the-others-cordon.md)
-- **Open:** [Two returns of two racks each wait for the other](two-returns-of-two-racks-each-wait-for-the-other.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
 - [A `--deadline` that joins an open drain is planned for only its own hosts](deadline-of-a-part-of-a-drain-is-missed.md)
@@ -774,6 +771,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A pause in which the source's daemon died is reported as none](pause-of-a-dead-source-is-not-reported.md)
 - [A pause that is told after its drain has ended is missing from the totals](late-pause-is-missing-from-the-totals.md)
 - [A plan takes a full guest for an empty one](stale-hashes-are-believed.md)
+- [A rack's cap makes a return take the guests of an old drain](racks-cap-makes-a-return-take-old-guests.md)
 - [A refused or interrupted command leaves an empty report](refused-command-leaves-an-empty-report.md)
 - [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
 - [A repeated `request_id` drains a rack again, if its drain used a staging](repeat-of-a-staged-drain-drains-again.md)
@@ -843,9 +841,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The web page hides trouble, and stops at a renamed rack](web-page-hides-trouble.md)
 - [Three commands' helps list no exit statuses](help-lists-no-exit-statuses.md)
 - [Two `vm label` commands overwrite each other](two-labels-overwrite-each-other.md)
+- [Two cancelled rolls each keep the other's cordon](two-cancelled-rolls-each-keep-the-others-cordon.md)
 - [Two drains put the definitions of a group that is to be kept apart on one host](two-drains-put-a-groups-definitions-on-one-host.md)
 - [Two requests succeed without an answer](success-without-an-answer.md)
 - [Two requests with one id, sent at once for different places, get the same drain](two-requests-with-one-id-get-one-drain.md)
+- [Two returns of two racks each wait for the other](two-returns-of-two-racks-each-wait-for-the-other.md)
 - [Two revocations at once lose one](revocations-at-once-lose-one.md)
 - [`--cpu nan` stands for the default limit](cpu-nan-stands-for-the-default.md)
 - [`--move-definitions` ignores groups' rules and free memory](definitions-ignore-groups-and-room.md)

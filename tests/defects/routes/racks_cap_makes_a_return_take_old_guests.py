@@ -3,9 +3,6 @@ is drained again, and the rack is given a cap. `uncordon r01-h01 --return` is to
 "since the cordon". But `cordon_began()` takes the last change of the rack's record for the end of its old
 cordon. So the guests of the first drain are moved too. Control: the cap is set before the second drain."""
 
-# Open: `rack set-cap` makes a rack's old cordon seem to have lasted.
-# Breaks: E9
-
 from common import lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge

@@ -3,9 +3,6 @@ uncordoned it". But `is_in_anothers_roll()` finds the other's roll each time, an
 let go. So r01 stays cordoned for "(a roll)", however often both uncordon it.
 Control: both rolls are Alice's."""
 
-# Open: only --force lifts the cordon of two administrators' cancelled rolls.
-# Breaks: F7
-
 import subprocess
 
 from common import ask, lab_up

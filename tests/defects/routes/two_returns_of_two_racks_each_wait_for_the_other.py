@@ -3,9 +3,6 @@ names the others and exits with 1, also with --return". But a refused return giv
 another holds too. So each keeps their own rack, and is told to wait for the other, however often both
 repeat it. Control: Alice leaves out `--return`."""
 
-# Open: a refused return keeps the cordons that only its administrator has.
-# Breaks: F7
-
 import subprocess
 
 from common import ask, lab_up

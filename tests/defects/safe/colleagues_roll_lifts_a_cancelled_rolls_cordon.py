@@ -3,9 +3,6 @@ cordon, and goes on by hand. That cordon "counts as that of whoever started the 
 is refused. But all rolls share one holder. So Bob's own roll of r01 lifts her cordon with no word, r02's
 guest enters, and Alice's reboot kills it. Control: Alice has used `drain`, and not `roll`."""
 
-# Open: a roll lifts the cordon of another administrator's cancelled roll.
-# Breaks: E3
-
 import subprocess
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site

@@ -3,8 +3,6 @@ cordon, Bob's `drain --move-definitions` is refused, since she may be switching 
 `drained_hosts()` goes by the drains that are kept. After 20 later drains, Bob's command is obeyed.
 Control: there are only 5 later drains."""
 
-# Open: a host counts as drained only while that drain is kept.
-# Breaks: E1
 # Slow: it waits for a drain's record to be dropped.
 
 import subprocess

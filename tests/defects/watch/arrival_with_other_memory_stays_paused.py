@@ -15,7 +15,9 @@ from test_latch import keep_writers_out, kill_daemon_after_finish, with_disk
 
 def case(lab, fleet):
     with open(with_disk(lab, fleet, "db")) as holder:
-        drain, qemu, _ = kill_daemon_after_finish(lab, fleet, "db", lambda _: keep_writers_out(holder))
+        drain, qemu, _ = kill_daemon_after_finish(
+            lab, fleet, "db", lambda _: keep_writers_out(holder)
+        )
         maps = re.findall(r"^(\w+)-(\w+) rw-p", Path(f"/proc/{qemu}/maps").read_text(), re.M)
         (end,) = [int(end, 16) for begin, end in maps if int(end, 16) - int(begin, 16) == 32 << 20]
         with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:

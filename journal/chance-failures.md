@@ -264,3 +264,9 @@ The test now sends the same calls on all 30 connections at once. Its assertions 
 
 Two scripts polled for libvirt's first status of an arrival, and then stopped libvirtd. One of them missed that moment once. `strace` now stops libvirtd as it renames that file, and eight runs of eight passed beside a full build.
 In `check_of_the_hook_kills_a_starting_libvirtd` it holds libvirtd in the write of its pid file. That script fails if the daemon signals without looking.
+
+## A tracer that never struck, and a definition that went away
+
+`kill_libvirtd_in_prepare()` gave strace a path from outside libvirtd's mount namespace. So nothing matched, and its polling still raced. It now gives libvirtd's own path, and waits until strace reports the stop.
+
+`loser_undefines_before_a_returned_domains_source_reports.py` read each host's definition while the source was rightly undefining its own. It now demands the second disk on the destination.

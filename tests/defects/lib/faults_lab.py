@@ -196,19 +196,24 @@ def kill_libvirtd_in_prepare(fleet, host, name, before_qemu):
         lab.layout.host(host).libvirt_run / f"libvirt/qemu/{name}.xml",
     )
     if before_qemu:  # that status lasts only milliseconds, so its renaming itself stops libvirtd
-        stop = [f"--trace-path={status}.new", "--trace=/^rename", "--inject=/^rename:signal=STOP"]
+        draft = f"/run/libvirt/qemu/{name}.xml.new"  # as libvirtd names it
+        stop = [f"--trace-path={draft}", "--trace=/^rename", "--inject=/^rename:signal=STOP"]
+        trace = lab.folder / "libvirtd.trace"
         tracer = subprocess.Popen(
-            ["strace", "-fo/dev/null", *stop, f"-p{pid}"], stderr=subprocess.PIPE
+            ["strace", f"-fo{trace}", *stop, f"-p{pid}"], stderr=subprocess.PIPE
         )
         assert b"attached" in tracer.stderr.readline()
     drain = spawn(lab, "drain", "r01", *PAUSE)
     deadline = time.monotonic() + 60
     while not (status.exists() and (before_qemu or "pid='0'" not in status.read_text())):
         assert time.monotonic() < deadline
-    os.kill(pid, signal.SIGSTOP)
     if before_qemu:
+        # A tracer that leaves sooner may take the signal with it.
+        while "stopped by SIGSTOP" not in trace.read_text():
+            assert time.monotonic() < deadline
         tracer.terminate()
         tracer.communicate()
+    os.kill(pid, signal.SIGSTOP)
     assert ("pid='0'" in status.read_text()) == before_qemu, "the moment was missed"
     return drain
 

@@ -61,7 +61,8 @@ def case(lab):
         start_libvirtd()
 
     status, _ = attempt(lab, "vm", "settle", "db", "--on", destination)
-    if not any("data.img" in fleet.domain(host, "db").XMLDesc() for host in fleet.copies("db")):
+    is_there = destination in fleet.copies("db")  # the source may be undefining its own just now
+    if not (is_there and "data.img" in fleet.domain(destination, "db").XMLDesc()):
         attempt(lab, "events")
         raise Bug(f"no definition of db has its second disk, and `vm settle` exits with {status}")
     return f"db is on {destination}, with both disks"

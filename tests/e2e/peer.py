@@ -8,8 +8,10 @@ import ssl
 import struct
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from gangway_lab import linux
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from https import tls_context
 
@@ -39,14 +41,27 @@ class Refusal(Exception):
         self.kind = envelope.error_kind
 
 
+def connect_inside(lab, host):
+    """Outside the lab's namespaces, a host's address may be a stranger's."""
+    port = json.loads(lab.layout.description.read_text())["ports"]["host"]
+    hosts = lab.hosts()
+    address = hosts[host]["address"]
+
+    def connect():
+        if not address.startswith("127."):
+            with open(f"/run/netns/{hosts['control-1']['netns']}") as network:
+                linux.enter_network(network.fileno())
+        return socket.create_connection((address, port), timeout=120)
+
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(connect).result()
+
+
 class Peer:
-    """Calls `host` with the certificate of `name`. The lab must be on loopback."""
+    """Calls `host` with the certificate of `name`."""
 
     def __init__(self, lab, name, host, version=None):
-        port = json.loads(lab.layout.description.read_text())["ports"]["host"]
-        address = lab.hosts()[host]["address"]
-        assert address.startswith("127."), f"from here, {address} is not the lab's"
-        plain = socket.create_connection((address, port), timeout=120)
+        plain = connect_inside(lab, host)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._greet(tls_context(lab, name).wrap_socket(plain), version)
 

@@ -3,7 +3,6 @@
 import hmac
 import os
 import re
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from domains import TPM, Fleet, disk, xml
@@ -21,19 +20,9 @@ UEFI = """<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</
     <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/></os>"""
 
 
-def peer_in(lab, name, host):
-    def connect():
-        with open(f"/run/netns/{lab.hosts()[name]['netns']}") as network:
-            linux.enter_network(network.fileno())
-        return Peer(lab, name, host)
-
-    with ThreadPoolExecutor(1) as thread:
-        return thread.submit(connect).result()
-
-
 def signed_for(lab, host, kind, question):
     """That question as the coordinator would ask it: see ledger/rules/questions.h."""
-    key = peer_in(lab, host, "control-1").call("CheckIn", "Registration")[0].host.answer_key
+    key = Peer(lab, host, "control-1").call("CheckIn", "Registration")[0].host.answer_key
     text = f"gangway.proto.{kind} ".encode() + message_types()[kind](**question).SerializeToString()
     nonce = os.urandom(8).hex()
     signature = hmac.digest(key, b"\0" + hmac.digest(nonce.encode(), text, "sha256"), "sha256")
@@ -175,7 +164,7 @@ def test_a_host_cannot_ask_which_files_another_has(lab):
     fleet.wait_until_listed({"web": HOSTILE})
     leader = leader_without(lab, SPARE)
     # The coordinator asks whatever a host's domain needs, and the leader sees the answers.
-    peer = peer_in(lab, "control-1", leader)
+    peer = Peer(lab, "control-1", leader)
     needs = "file {}", "copy 1 {}", "base x/1 {}", "storage x {}", "storage local-x {}"
     answers = []
     for path in "/etc/passwd", "/etc/absent":

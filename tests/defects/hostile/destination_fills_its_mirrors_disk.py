@@ -8,8 +8,8 @@ import sys
 
 from common import lab_up
 from harness import paused_in_a_drain, scenario, vms, wait_for
-from hostile import connect, judge
-from peer import Refusal
+from hostile import judge
+from peer import Peer, Refusal
 from test_hostile_peers import STILL, frames_of
 
 MIB = 1 << 20
@@ -23,7 +23,7 @@ def main():
     with lab_up(document) as lab, paused_in_a_drain(lab, "slow-0001"):
         wait_for(lambda: len(lab.vms()["web-0001"]["image_hosts"]) == 2)
         writer = lab.vms()["web-0001"]["host"]
-        ledger = connect(lab, writer, "control-1")
+        ledger = Peer(lab, writer, "control-1")
         records = ledger.call("ListAssignments", "HostAssignments")[0].guests
         (image,) = [each.image for each in records if each.definition.name == "web-0001"]
         (mirror,) = set(image.hosts) - {writer}
@@ -32,7 +32,7 @@ def main():
         with open(disk / "other-files", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - ROOM)
         frame = max(frames_of(lab, mirror, image).values(), key=len)
-        peer, blocks = connect(lab, writer, mirror), len(frame) >> 12
+        peer, blocks = Peer(lab, writer, mirror), len(frame) >> 12
         log = {"gang": image.gang, "log": image.log}
         try:
             for i in range(10 if "control" in sys.argv else ROOM * 9 // 10 // len(frame)):

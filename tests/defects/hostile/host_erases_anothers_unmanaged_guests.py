@@ -10,9 +10,9 @@ import tomllib
 from common import ask, lab_up
 from gangway_lab import tables
 from harness import execute, scenario, vms, wait_for
-from hostile import connect, judge
+from hostile import judge
 from ops import WITH_TRIGGER, last_line
-from peer import message_types
+from peer import Peer, message_types
 
 OLD, VICTIM, HOSTILE = "r01-h01", "r01-n01", "r02-h02"
 
@@ -40,8 +40,8 @@ def case():
         assert before[0] == 3
 
         lab.command("strike", "kill", HOSTILE)
-        boot_id = connect(lab, HOSTILE, OLD).call("CheckIn", "Registration")[0].host.boot_id
-        ledger = connect(lab, HOSTILE, "control-1")
+        boot_id = Peer(lab, HOSTILE, OLD).call("CheckIn", "Registration")[0].host.boot_id
+        ledger = Peer(lab, HOSTILE, "control-1")
         own = ledger.call("CheckIn", "Registration")[0].host
         revision = ledger.call("RegisterHost", "Registration", host=own, revision=1)[0].revision
         own.boot_id = boot_id

@@ -8,7 +8,8 @@ import traceback
 from common import new_folder
 from domains import Fleet
 from harness import Lab
-from test_hostile_claims import peer_in, signed_for, take_for_nfs
+from peer import Peer
+from test_hostile_claims import signed_for, take_for_nfs
 from test_isolated_tenant import leader_without
 
 
@@ -19,7 +20,7 @@ def case(lab):
     (nfs / "there").touch()
     take_for_nfs(lab, victim, nfs)
     question = {"hosts": [victim], "needs": [f"file {nfs}/there", f"file {nfs}/absent"]}
-    peer = peer_in(lab, "control-1", victim)
+    peer = Peer(lab, "control-1", victim)
 
     def is_told(question):
         answers = peer.call("AskLibvirt", "LibvirtAnswers", **question)[0].answers

@@ -5,10 +5,8 @@ made.
 import sys
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
 
-import gangway_lab.linux
-from peer import Peer, message_types
+from peer import message_types
 
 types = message_types()
 
@@ -33,19 +31,3 @@ def within(seconds, condition):
             return None
         time.sleep(0.1)
     return value
-
-
-def on_network_of(lab, host, work):
-    def enter():
-        if netns := lab.hosts()[host].get("netns"):
-            with open(f"/run/netns/{netns}") as network:
-                gangway_lab.linux.enter_network(network.fileno())
-        return work()
-
-    with ThreadPoolExecutor(1) as thread:
-        return thread.submit(enter).result()
-
-
-def connect(lab, name, host):
-    """To `host`, with the certificate of `name` alone."""
-    return on_network_of(lab, "control-1", lambda: Peer(lab, name, host))

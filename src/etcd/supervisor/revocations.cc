@@ -63,8 +63,9 @@ void show_as_one_list(const Path& lists, const File& memory, const Path& shown) 
     if (memory.size() == 0) throw;
     return link(shown, copy);  // Credentials logs the cause
   }
-  overwrite(memory, merged(found, lists));
-  link(shown, found.size() > 1 ? copy : fs::absolute(lists));
+  const std::string text = merged(found, lists);
+  overwrite(memory, text);
+  link(shown, read_file(lists) == text ? fs::absolute(lists) : copy);
 }
 
 }  // namespace gangway::etcd

@@ -112,7 +112,7 @@ TEST(Supervisor, EtcdRefusesACertificateThatOnlyTheSecondListRevokes) {
     cluster.authority().revoke("former");
     const std::string with = read_file(list);
 
-    for (const std::string& lists : {other + with, with + other, with}) {
+    for (const std::string& lists : {other + with, with + other, with, "# A comment\n" + with}) {
       replace_file(list, other + without);
       EXPECT_TRUE(co_await comes_to_admit(cluster, former, true));
       replace_file(list, lists);

@@ -22,7 +22,8 @@ bool may_be_shut_down(const ClusterView& cluster, const std::string& guest) {
   if (record == nullptr || record->has_move() || record->has_uncommitted()) return false;
   const proto::GuestDefinition& definition = record->definition();
   return definition.has_libvirt() && definition.libvirt().manager().empty() &&
-         !definition.libvirt().is_transient() &&  // it could not be started again
+         definition.tenant() != definition.libvirt().uuid() &&  // invalid labels may hide a manager
+         !definition.libvirt().is_transient() &&                // it could not be started again
          value_at(records.groups.all(), definition.group()).record.shut_down() &&
          describe_guest(cluster, *record).state() != "suspended";  // it would not see the button
 }

@@ -92,7 +92,8 @@ bool are_valid(pugi::xml_node domain, pugi::xml_node labels) {
          (isolated == "false" || (isolated == "true" && !tenant.empty()));
 }
 
-// A domain whose labels make no sense shares pages with nobody, and is not moved.
+// A domain whose labels make no sense shares pages with nobody, and is not moved. Its UUID is
+// its tenant, by which the coordinator knows not to shut it down.
 void read_labels(pugi::xml_node domain, proto::GuestDefinition& definition) {
   const pugi::xml_node labels = own_metadata(domain);
   std::string flaw = why_unknown(labels);
@@ -101,7 +102,8 @@ void read_labels(pugi::xml_node domain, proto::GuestDefinition& definition) {
   const bool valid = flaw.empty();
   definition.set_tenant(valid ? tenant_of(domain, labels) : definition.libvirt().uuid());
   definition.set_isolated(!valid || labels.attribute("isolated").as_bool());
-  definition.set_group(are_valid(domain, labels) ? labels.attribute("group").value() : "");
+  if (const std::string group = labels.attribute("group").value(); is_name(group))
+    definition.set_group(group);
   if (!valid) definition.mutable_libvirt()->set_obstacle(flaw);
 }
 

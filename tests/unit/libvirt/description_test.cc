@@ -47,6 +47,12 @@ TEST(Description, WrongLabelsIsolateTheDomain) {
   }
 }
 
+TEST(Description, AWrongTenantOrIsolationLeavesTheGroup) {
+  for (const char* wrong : {"group='g' isolated='yes'", "group='g' tenant='a b'"})
+    EXPECT_EQ(read(labels(wrong)).group(), "g");
+  EXPECT_EQ(read(labels("group='a b'")).group(), "");
+}
+
 TEST(Description, AnUnknownLabelIsNamedAndLeavesTheGroup) {
   const auto guest = read(labels("group='g' note='x'"));
   EXPECT_EQ(guest.group(), "g");

@@ -11,5 +11,5 @@ Cause: store. State: fixed.
 - If the most advanced log has a promotion that is not marked as committed, its supervisor marks it before the start. The member can then be elected in the ordinary way. No other log could have won,
   and etcd answers no client before a majority has those entries.
 
-It costs no time. The supervisor now knows two more of etcd 3.4's private formats. A learner that has written over 64 MB of log since its last snapshot may not be recognised, and then counts as a voter, as before.
+It costs no time. The supervisor now knows two more of etcd 3.4's private formats. A learner with over 64 MB of log needed [another fix](learner-with-a-long-log-counts-as-a-voter.md).
 **The test.** `tests/integration/etcd/promotion_test.cc`, `tests/defects/store/blackout_during_a_promotion_keeps_the_store_down.py`

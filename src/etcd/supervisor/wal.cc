@@ -101,13 +101,15 @@ class LogReader {
 
   // Whether the log shows its own member as a learner, and no promotion after that. A leader counts
   // a member only for the entries that follow its promotion, so no write has relied on this log.
-  bool is_of_a_learner(const Path& etcd_data) const {
+  // Nothing if only earlier segments can tell.
+  std::optional<bool> is_of_a_learner(const Path& etcd_data) const {
     for (const auto& [index, change] : additions_ | std::views::reverse) {
       if (change.member() != member_) continue;
       if (change.type() == kAddVoter) return false;
       if (index > snapshot_.index) return true;
     }
-    return first_index_ <= snapshot_.index + 1 && lists_as_learner(etcd_data, snapshot_, member_);
+    if (first_index_ > snapshot_.index + 1) return std::nullopt;
+    return lists_as_learner(etcd_data, snapshot_, member_);
   }
 
   // Returns the index of the last entry that adds a voter and is not marked as committed, or 0.
@@ -187,15 +189,15 @@ class LogReader {
   uint32_t sound_crc_ = 0;   // up to there
 };
 
-std::set<Path> last_segments(const Path& etcd_data) {
+// The last may be too new to hold an entry, but the one before it is full.
+std::set<Path> last_segments(const Path& etcd_data, size_t count = 2) {
   const Path folder = etcd_data / "member" / "wal";
   if (!std::filesystem::exists(folder)) return {};
   std::set<Path> segments;  // their names begin with their number
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
     if (entry.path().extension() == ".wal") segments.insert(entry.path());
   }
-  // The last may be too new to hold an entry, but the one before it is full.
-  while (segments.size() > 2) segments.erase(segments.begin());
+  while (segments.size() > count) segments.erase(segments.begin());
   return segments;
 }
 
@@ -239,7 +241,11 @@ LogEnd read_log_end(const Path& etcd_data) {
   LogReader reader;
   if (!read_segments(last_segments(etcd_data), reader)) return {.damaged = true};
   LogEnd end = reader.end();
-  end.has_no_vote = reader.is_of_a_learner(etcd_data);
+  std::optional<bool> is_learner = reader.is_of_a_learner(etcd_data);
+  if (LogReader whole;
+      !is_learner.has_value() && read_segments(last_segments(etcd_data, SIZE_MAX), whole))
+    is_learner = whole.is_of_a_learner(etcd_data);
+  end.has_no_vote = is_learner.value_or(false);
   end.has_open_promotion = reader.open_promotion() != 0;
   return end;
 }

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 
+#include <boost/crc.hpp>
+
 #include "etcd/supervisor/member.h"
+#include "proto/store.pb.h"
 #include "support/scratch.h"
 #include "support/store_cluster.h"
 
@@ -41,6 +44,55 @@ TEST(Wal, OnlyATornWriteEndsTheLogEarly) {
   file.write_at(lost_sector, as_bytes(std::string(kMiB - lost_sector, 0)));
   const LogEnd torn = read_log_end(data);
   EXPECT_TRUE(torn.has_history() && torn < whole);
+}
+
+// etcd begins a new file after 64 MB. Each of these has one entry, and the first adds the learner.
+TEST(Wal, ALearnerIsKnownHoweverManyFilesItsLogHas) {
+  constexpr int kMetadata = 1, kEntry = 2, kCrc = 4, kAddVoter = 0, kAddLearner = 3;
+  const Scratch scratch;
+  std::filesystem::create_directories(scratch / "member/wal");
+  boost::crc_optimal<32, 0x1edc6f41, 0xffff'ffff, 0xffff'ffff, true, true> crc;
+  const auto frame = [&](int type, const std::string& data) {
+    crc.process_bytes(data.data(), data.size());
+    proto::WalRecord record;
+    record.set_type(type);
+    record.set_crc(crc.checksum());
+    record.set_data(data);
+    const uint64_t size = record.ByteSizeLong(), padding = (8 - size % 8) % 8;
+    uint64_t head = size | padding << 56;
+    return std::string(as_text(bytes_of(head))) + record.SerializeAsString() +
+           std::string(padding, '\0');
+  };
+  const auto add_file = [&](uint64_t index, std::optional<int> type_of_change = {}) {
+    proto::WalMetadata own;
+    own.set_member(7);
+    proto::WalEntry entry;
+    entry.set_term(2);
+    entry.set_index(index);
+    if (type_of_change) {
+      proto::WalMemberChange change;
+      change.set_type(*type_of_change);
+      change.set_member(own.member());
+      entry.set_type(1);
+      entry.set_data(change.SerializeAsString());
+    }
+    std::string bytes = frame(kCrc, "");
+    bytes += frame(kMetadata, own.SerializeAsString());
+    bytes += frame(kEntry, entry.SerializeAsString());
+    scratch.write(fmt::format("member/wal/{}.wal", index), bytes);
+    const LogEnd end = read_log_end(scratch / "");
+    EXPECT_EQ(end.index, index);
+    return end;
+  };
+  EXPECT_TRUE(add_file(1, kAddLearner).has_no_vote);
+  for (const uint64_t index : {2, 3, 4}) EXPECT_TRUE(add_file(index).has_no_vote) << index;
+  EXPECT_FALSE(add_file(5, kAddVoter).has_no_vote);
+  for (const uint64_t index : {6, 7}) EXPECT_FALSE(add_file(index).has_no_vote) << index;
+
+  scratch.write("member/wal/5.wal", "damage that hides the promotion");
+  EXPECT_FALSE(add_file(8).has_no_vote);
+  std::filesystem::remove(scratch / "member/wal/5.wal");
+  EXPECT_FALSE(add_file(9).has_no_vote);
 }
 
 TEST(Wal, AnUntestedEtcdIsRefusedBeforeAnythingIsChanged) {

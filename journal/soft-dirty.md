@@ -16,4 +16,4 @@ Under the emulated KVM host with Linux 6.1, two moves of a guest with vhost-net,
 
 Each of those cases then made one move, and no page differed. The plain one read 3,962 pages in its pause, and the one with swap and free page reporting 4,855. With KSM, and with cleared bits, both ends read all memory.
 
-KSM that root starts and undoes between two inspections goes unnoticed.
+KSM that root starts and undoes between two inspections [shows in the kernel's counters](bugs/ksm-that-is-undone-in-a-move-goes-unnoticed.md).

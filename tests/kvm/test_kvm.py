@@ -11,7 +11,7 @@ PAGES = (256 << 20) // 4096
 # come first, since they count faults and need a quiet host. One boot serves both parts.
 SCRIPT = f"""set -e
     mkswap -q /dev/vdb; swapon /dev/vdb; echo 1 >/sys/kernel/mm/ksm/run
-    {shlex.quote(str(BIN.parent / "tests/guest_integration_test"))} \\
+    {shlex.quote(str(BIN.parent / "tests/guest_integration_test"))} --gtest_also_run_disabled_tests \\
         --gtest_filter='*Kvm*:*InSwap:*Merged' --gtest_output=json:"$0"/tests.json
     swapoff /dev/vdb; echo 0 >/sys/kernel/mm/ksm/run
     exec /usr/bin/python3 tests/kvm/inside.py "$0" moves 1 1"""

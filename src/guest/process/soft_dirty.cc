@@ -6,6 +6,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "base/error.h"
 #include "guest/process/procfs.h"
 
@@ -21,21 +23,32 @@ uint64_t find_canary(const Process& process) {
   throw Error(Error::kFailed, "its process has no read-only page");
 }
 
+// They grow whenever a merged page is parted from the others, and nothing resets them.
+std::string read_ksm_counters() {
+  std::string counters;
+  std::istringstream lines(procfs::read("/proc/vmstat").value_or(""));
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("cow_ksm ") || line.starts_with("ksm_swpin_copy ")) counters += line;
+  }
+  return counters;
+}
+
 }  // namespace
 
-SoftDirtyBits::SoftDirtyBits(Process process, const Pagemap& pagemap)
+SoftDirtyBits::SoftDirtyBits(Process process, const Pagemap& pagemap, bool is_trial)
     : process_(std::move(process)), pagemap_(pagemap), canary_(find_canary(process_)) {
   const Path directory = fmt::format("/proc/{}", process_.pid());
   const File clear = File::open(directory / "clear_refs", O_WRONLY);
   const File memory = File::open(directory / "mem", O_RDWR);
   if (!process_.is_alive()) throw Error(Error::kFailed, "the guest's process has ended");
+  if (!is_trial) ksm_counters_ = read_ksm_counters();
   clear.write(as_bytes(std::string_view("4")));
   uint8_t unchanged = 0;
   if (memory.read_at(canary_, bytes_of(unchanged)) == 1)
     memory.write_at(canary_, bytes_of(unchanged));
 }
 
-// A page that KSM merges may lose its bit. It gets one again when it is parted from the others.
+// A page that KSM merges may lose its bit.
 Doubt SoftDirtyBits::inspect_kernel() {
   const std::string merged = procfs::first_line("/sys/kernel/mm/ksm/pages_shared");
   if (procfs::first_line("/sys/kernel/mm/ksm/run") != "1" && (merged.empty() || merged == "0"))
@@ -65,6 +78,7 @@ bool SoftDirtyBits::take(Block part, PageNumber first, Protect protect, Changes&
     if (protect != Protect::kNothing)
       split_huge_pages(address_of(range.begin), address_of(range.end));
   }
+  if (ksm_counters_ && (inspect_kernel() || read_ksm_counters() != ksm_counters_)) return false;
   return canary_ < part.address &&
          (pagemap_.entries(canary_, 1)[0] & Pagemap::kEntrySoftDirty) != 0;
 }

@@ -10,13 +10,15 @@ namespace gangway::guest {
 // that was written since. They hold only for private anonymous memory. Any thread may call.
 class SoftDirtyBits {
  public:
-  SoftDirtyBits(Process process, const Pagemap& pagemap);  // throws Error
+  // A trial shows what the kernel can do, so it takes no notice of KSM. Throws Error.
+  SoftDirtyBits(Process process, const Pagemap& pagemap, bool is_trial = false);
 
   // Whether this kernel has only these bits, and they have passed a trial.
   static bool are_used();
   static Doubt inspect_kernel();  // why it could lose a bit now
 
-  // As in DirtyLog. The first returns false if another program has cleared the bits.
+  // As in DirtyLog. The first returns false if another program has cleared the bits, or if KSM may
+  // have lost one.
   bool take(Block part, PageNumber first, Protect protect, Changes& changes);
   std::set<uint64_t> take_huge_pages();
 
@@ -25,7 +27,8 @@ class SoftDirtyBits {
 
   const Process process_;
   const Pagemap& pagemap_;
-  const uint64_t canary_;  // a page that only the constructor writes
+  const uint64_t canary_;                    // a page that only the constructor writes
+  std::optional<std::string> ksm_counters_;  // from before the bits were cleared
   std::mutex mutex_;
   std::set<uint64_t> huge_pages_;
 };

@@ -85,7 +85,7 @@ bool scan_soft_dirty_bits(const Pagemap& pagemap, std::optional<SoftDirtyBits>& 
                           Changes& changes) {
   const std::optional<Process> self = Process::open(::getpid());
   if (!self || (bits && !bits->take(block, 0, Protect::kNothing, changes))) return false;
-  bits.emplace(*self, pagemap);
+  bits.emplace(*self, pagemap, /*is_trial=*/true);
   return true;
 }
 

@@ -87,6 +87,25 @@ TEST_F(Tracking, ReadingLeavesPagesMerged) {
   EXPECT_EQ(smaps_bytes("Private_Dirty"), 0);
 }
 
+// It parts all merged pages of its machine, so only tests/kvm runs it.
+TEST_F(Tracking, DISABLED_SoftDirtyBitsAreNotBelievedOncePagesHaveBeenMerged) {
+  const auto set_ksm = [](int mode) { std::ofstream("/sys/kernel/mm/ksm/run") << mode; };
+  constexpr int kRun = 1, kPartAll = 2;
+  set_ksm(kPartAll);
+  boot();
+  ASSERT_TRUE(tries("merge"));
+  const Pagemap pagemap(pid());
+  SoftDirtyBits bits(memory().process(), pagemap);
+  Changes changes;
+  ASSERT_TRUE(bits.take(memory().blocks()[0], 0, Protect::kNothing, changes));
+  set_ksm(kRun);
+  ASSERT_TRUE(eventually([] { return first_line_of("/sys/kernel/mm/ksm/pages_sharing") != "0"; }));
+  set_ksm(kPartAll);
+  EXPECT_EQ(SoftDirtyBits::inspect_kernel(), std::nullopt);
+  EXPECT_FALSE(bits.take(memory().blocks()[0], 0, Protect::kNothing, changes));
+  set_ksm(kRun);
+}
+
 TEST_F(Tracking, LeavesNothingBehindAndGivesHugePagesBack) {
   boot("huge");
   const size_t descriptors = count_descriptors();

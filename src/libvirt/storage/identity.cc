@@ -177,8 +177,11 @@ Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
   const auto volume = own(virStorageVolLookupByName(pool.get(), name.c_str()), virStorageVolFree);
   if (volume) return take(virStorageVolGetPath(volume.get()));
   // An optional medium counts as a file that is missing, since it may be there again at a boot.
-  const bool may_be_missing = virGetLastErrorCode() == VIR_ERR_NO_STORAGE_VOL &&
-                              source.parent().select_node(kIsOptional) && !name.has_parent_path();
+  // The second code is that of a stopped pool.
+  const int code = virGetLastErrorCode();
+  const bool may_be_missing =
+      (code == VIR_ERR_NO_STORAGE_VOL || code == VIR_ERR_OPERATION_INVALID) &&
+      source.parent().select_node(kIsOptional) && !name.has_parent_path();
   const Error missing = last_error();
   if (!may_be_missing) throw Error(missing);
   const pugi::xml_document xml = parse_xml(take(virStoragePoolGetXMLDesc(pool.get(), 0)));

@@ -4,8 +4,15 @@ import http.client
 import json
 import ssl
 import tomllib
+from pathlib import Path
 
 from harness import execute, wait_for
+
+# Replies may gain fields in later releases. But this one's must have only those that are described.
+EXACT_OPENAPI = json.loads(
+    (Path(__file__).resolve().parents[2] / "docs/openapi.json").read_text(),
+    object_hook=lambda o: o | {"additionalProperties": False} if "properties" in o else o,
+)
 
 
 def issue(lab, role, name, *options):

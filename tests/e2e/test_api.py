@@ -11,7 +11,7 @@ from pathlib import Path
 import jsonschema
 import pytest
 from harness import execute, scenario, vms, wait_for
-from https import Api, api_addresses, coordinator_address, issue
+from https import EXACT_OPENAPI, Api, api_addresses, coordinator_address, issue
 
 ROOT = Path(__file__).parents[2]
 OPENAPI = json.loads((ROOT / "docs/openapi.json").read_text())
@@ -25,6 +25,17 @@ def test_the_openapi_file_is_up_to_date():
         r'"([A-Z]+ /\w[^"]*)"', "".join(map(Path.read_text, ROOT.glob("src/api/*.cc")))
     )
     assert sorted(in_code) == sorted(ROUTES)
+
+
+def test_the_openapi_file_allows_further_fields_only_in_replies():
+    def allows(message, value):
+        schema = OPENAPI | message["content"]["application/json"]["schema"]
+        return jsonschema.Draft202012Validator(schema).is_valid(value)
+
+    group, put = {"name": "web", "new": 1}, OPENAPI["paths"]["/v1/groups/{name}"]["put"]
+    assert allows(put["responses"]["200"], group)
+    assert allows(OPENAPI["paths"]["/v1/groups"]["get"]["responses"]["200"], {"groups": [group]})
+    assert allows(put["requestBody"], {"name": "web"}) and not allows(put["requestBody"], group)
 
 
 def test_every_route_answers_as_the_openapi_file_says(lab):
@@ -42,9 +53,11 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
         assert reply.getheader("Content-Type").startswith(kind)
         if kind != "application/json":
             return reply.body
-        jsonschema.validate(json.loads(reply.body), OPENAPI | content["schema"])
+        jsonschema.validate(json.loads(reply.body), EXACT_OPENAPI | content["schema"])
         if body:
-            jsonschema.validate(body, OPENAPI | operation["requestBody"]["content"][kind]["schema"])
+            jsonschema.validate(
+                body, EXACT_OPENAPI | operation["requestBody"]["content"][kind]["schema"]
+            )
         return json.loads(reply.body)
 
     call("PUT /v1/groups/{name}", {"max_moving": 1}, name="web")

@@ -10,12 +10,11 @@ from pathlib import Path
 
 import jsonschema
 from browser import open_page
+from https import EXACT_OPENAPI as OPENAPI
 
 from .client import CAP, RACKS, now, thread
 from .emulated import other_racks
 from .intruders import MILD, Intruders
-
-OPENAPI = json.loads((Path(__file__).resolve().parents[3] / "docs/openapi.json").read_text())
 
 
 def schema_of(route):

@@ -2,7 +2,7 @@
 Cause: meanwhile. State: open.
 
 **Found by.** An independent review of guests' memory, devices and disks.
-**How it showed.** The manual has long listed it. The script has not hit the moment in 17 drains, so it does not show the defect yet.
+**How it showed.** The guest was awake at its destination. A race missed the moment in 17 drains, so the script holds the daemon's calls to libvirtd after its last look at the guest.
 **What caused it.** QEMU 7.2 itself wakes a guest to save it.
 **What was tried.** The guest's state is [checked](guest-that-sleeps-before-its-pause-is-killed.md) just before QEMU may go on, but the guest still runs then. Stopping it first would send all that it has written since the job began [through the pause](../watch.md#a-perform-that-never-returns). Only the guest can go back to sleep.
 **The test.** `tests/defects/watch/guest_that_sleeps_before_its_pause_is_woken.py`

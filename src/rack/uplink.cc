@@ -16,6 +16,12 @@ constexpr Duration kConfirmWhenIdle = 10s;
 // What asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
 
+// How long a frozen daemon's bytes may outlast their grant. It closes no connection when that
+// expires, so only the receiver does.
+Duration frozen_bytes_last(const net::Network& network) {
+  return net::kPatientTimeoutFactor * network.failure_timeout();
+}
+
 }  // namespace
 
 Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
@@ -27,9 +33,10 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
       begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
   forget_cap();
   if (!vacant_since) return;
-  // A host that is cut off tells nobody what waits in its sockets, but its grants expire.
+  // A host that is cut off or frozen tells nobody what waits in its sockets.
   const double held = inherited.is_little() ? HoldPromise::kLittle : AskQueue::kMostHeld;
-  for (Budget& budget : budgets_) budget.leave_share(held, begins_ + grant_lifetime_);
+  for (Budget& budget : budgets_)
+    budget.leave_share(held, begins_ + grant_lifetime_ + frozen_bytes_last(network));
 }
 
 Task<> Uplink::run() {
@@ -312,11 +319,9 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
     host_shares_.note_release(asker.peer().name, HostShares::kPages, report.delivered());
   if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
   if (report.sender_is_lost()) {
-    // A frozen daemon closes no connection when a grant expires. Only the receiver then does.
     const bool may_be_frozen =
         report.sender_is_silent() && (direction == kOut || !strangers_.contains(rack_of(asker)));
-    const Duration longer =
-        may_be_frozen ? net::kPatientTimeoutFactor * network_.failure_timeout() : 0s;
+    const Duration longer = may_be_frozen ? frozen_bytes_last(network_) : 0s;
     budgets_[direction].write_off(report.delivered(), now() + grant_lifetime_ + longer,
                                   rack_of(asker));
     if (direction == kIn && report.delivered() > 0)

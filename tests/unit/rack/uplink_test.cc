@@ -107,6 +107,21 @@ TEST_F(UplinkTest, RoomForASilentSendersBytesOutlastsTheirGrant) {
   EXPECT_EQ(room_after(net::kPatientTimeoutFactor * leader_.failure_timeout()), 0);
 }
 
+TEST_F(UplinkTest, NewLeaderLeavesRoomUntilAFrozenSendersReceiverHasGivenUp) {
+  start(2);
+  uplink_->set_cap(100'000'000, true);
+  const Duration timeout = leader_.failure_timeout();
+  for (const Uplink::Direction way : {Uplink::kOut, Uplink::kIn}) {
+    Budget later = uplink_->budget(way);
+    const Time closed =
+        uplink_->begins() + net::grant_lifetime(timeout) + net::kPatientTimeoutFactor * timeout;
+    later.grant(closed);
+    EXPECT_EQ(later.bytes_per_second(), rate(way));
+    later.grant(closed + 2s);
+    EXPECT_EQ(later.bytes_per_second(), 2 * rate(way));
+  }
+}
+
 TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
   start();
   const net::ConnectionPtr dying = connect("a2");

@@ -85,6 +85,7 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
       co_await try_await(std::move(read));
     });
   }
+  co_await store_.staged().check_notes();
   if (now() > began + kMaxWaitForLogs) {
     spdlog::info("listed {} frames of the vault in {} (drain={})", frames,
                  format_duration(now() - began), gang_.id());

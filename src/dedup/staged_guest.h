@@ -37,7 +37,8 @@ class StagedGuest {
   proto::StagedNote write_note(size_t part) const;
   void read_note(const proto::StagedNote& note);
 
-  uint64_t losses_seen = 0;   // StagedPages::losses() when its last whole pass began
+  // StagedPages::losses() when its last whole pass began. Empty if it was loaded incomplete.
+  std::optional<uint64_t> losses_seen;
   bool is_withdrawn = false;  // as in proto::ReviewStaged
 
  private:

@@ -51,6 +51,11 @@ void unpack(const Wanted& wanted, MutableBytes into) {
   }
 }
 
+// A guest's first note precedes its pages, and is kept. It names their owner if the rest is lost.
+bool is_introduction(const StagedGuest::Note& note, size_t part) {
+  return part == 0 && note.version == 1;
+}
+
 auto key_of(const proto::StagedOwner& owner, size_t pages = 0) {
   return std::tuple(owner.source(), owner.guest(), owner.dedup_domain(), pages);
 }
@@ -213,7 +218,7 @@ void StagedPages::write_note(const std::shared_ptr<vault::Log>& log, StagedGuest
   const auto frame =
       vault::Frame::make(log->key(), {.kind = vault::Kind::kRecord}, as_bytes(plain), plain.size());
   StagedGuest::Note& note = guest.notes()[part];
-  if (note.log) indexed(note.log).unneeded.push_back(note.extent);
+  if (note.log && !is_introduction(note, part)) indexed(note.log).unneeded.push_back(note.extent);
   note = {log, put(log, frame), text.version()};
 }
 
@@ -227,7 +232,21 @@ Task<> StagedPages::read_note(std::shared_ptr<vault::Log> log, vault::Extent ext
     std::swap(note, owner.note(text.part()));
     owner.read_note(text);
   }
-  if (note.log) indexed(note.log).unneeded.push_back(note.extent);
+  if (note.log && !is_introduction(note, text.part()))
+    indexed(note.log).unneeded.push_back(note.extent);
+}
+
+Task<> StagedPages::check_notes() {
+  size_t work = 0;
+  for (const auto guests = guests_; const auto& [key, guest] : guests) {
+    const StagedGuest::Note& first = guest->notes()[0];
+    bool is_whole = first.log && !is_introduction(first, 0);
+    for (size_t page = 0, pages = guest->layout()->size(); is_whole && page < pages; ++page) {
+      if (const page::Fingerprint stored = guest->stored_as(page)) is_whole = !!find(stored);
+      if (++work % kPagesInStep == 0) co_await sleep(kRestInSweep);
+    }
+    if (!is_whole) guest->losses_seen.reset();
+  }
 }
 
 void StagedPages::introduce(const std::shared_ptr<vault::Log>& log, StagedGuest& guest) {
@@ -235,10 +254,13 @@ void StagedPages::introduce(const std::shared_ptr<vault::Log>& log, StagedGuest&
 }
 
 Task<> StagedPages::sync(std::shared_ptr<vault::Log> log, StagedGuest& guest) {
-  for (size_t part = 0; part < guest.notes().size(); ++part) {
+  // Part 0 is written last, so a log that loses its end falls back to the introduction.
+  bool has_news = is_introduction(guest.notes()[0], 0);
+  for (size_t part = guest.notes().size(); part-- > 0;) {
     const StagedGuest::Note& note = guest.notes()[part];
-    if (note.has_changed || (note.log && guest.losses_seen != losses()))
-      write_note(log, guest, part);
+    const bool is_due = note.has_changed || (note.log && guest.losses_seen != losses());
+    has_news |= is_due;
+    if (part == 0 ? has_news : is_due) write_note(log, guest, part);
   }
   co_await log->sync();
   co_await try_await(discard_unneeded());  // only the earlier notes, which are small

@@ -25,10 +25,11 @@ class StagedPages {
   // The log that takes new pages. `make` is called if there is none, or it has been erased.
   std::shared_ptr<vault::Log> open_log(const std::function<std::shared_ptr<vault::Log>()>& make);
   void append(const std::shared_ptr<vault::Log>& log, const Frame& frame);
-  // These two are for frames that an earlier daemon wrote.
+  // These three are for frames that an earlier daemon wrote.
   void add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
            SharedFingerprints fingerprints);
   Task<> read_note(std::shared_ptr<vault::Log> log, vault::Extent extent);
+  Task<> check_notes();  // last: it finds the guests of which the logs have lost something
 
   void prefetch(page::Fingerprint fingerprint) const;
   vault::Location find(page::Fingerprint fingerprint) const { return locate(fingerprint).second; }

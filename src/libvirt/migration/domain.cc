@@ -234,7 +234,10 @@ std::string Domain::foresee_refusal() {
   return reason.empty() ? outgoing_.why_libvirt_refuses() : reason;
 }
 
-bool Domain::has_other_memory() { return !why_blocks_are_unmovable(memory_).empty(); }
+bool Domain::has_other_memory() {
+  return !why_blocks_are_unmovable(memory_).empty() ||
+         count_small_pages(memory_.process()) > with_annex_.annex_pages();
+}
 
 // A domain that is held or arriving shares its disks with an instance on another host. A plain
 // destroy would take them away from that, since libvirt restores their owners and labels.

@@ -14,6 +14,8 @@ namespace gangway::libvirt {
 // instance. resume() resumes only a domain that has a Hold.
 class Domain final : public guest::Vmm {
  public:
+  static constexpr char kAnnex[] = "annex";  // in its notes
+
   Domain(const guest::Settings& settings, const proto::GuestDefinition& definition,
          const Path& directory, const guest::Process& process);
   // instances.h calls one of these two next.
@@ -66,7 +68,7 @@ class Domain final : public guest::Vmm {
   const ResumeLatch latch_;
   OwnerLock owners_at_source_;
   guest::ProcessMemory memory_;
-  DomainMemory with_annex_{memory_, notes_ / "annex"};
+  DomainMemory with_annex_{memory_, notes_ / kAnnex};
   const ImageLinks images_;
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;

@@ -21,6 +21,7 @@ class Incoming final : public guest::Arrival {
   // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
   Incoming(const guest::Settings& settings, const proto::LibvirtDomain& domain, const Path& notes,
            std::string_view offer);
+  size_t annex_pages() const { return offer_.annex_pages(); }
 
   // Comes next. If that QEMU has other disks open than the source's, this ends it, and throws.
   void take_up(const guest::Process& qemu, const DomainMemory& memory, const ImageLinks& images);

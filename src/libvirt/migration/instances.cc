@@ -3,6 +3,7 @@
 #include "libvirt/connection/status.h"
 #include "libvirt/migration/leftovers.h"
 #include "libvirt/migration/notes.h"
+#include "libvirt/qemu/ram_blocks.h"
 
 namespace gangway::libvirt {
 namespace {
@@ -20,10 +21,14 @@ Path make_notes(const std::string& uri, const proto::LibvirtDomain& domain, cons
 }
 
 std::unique_ptr<Domain> take_up(const guest::Settings& settings,
-                                const proto::GuestDefinition& definition, const Path& directory) {
+                                const proto::GuestDefinition& definition, const Path& directory,
+                                std::optional<size_t> offered_annex_pages = {}) {
   const Path notes = notes_of(directory);
   const guest::Process process = find_process(definition.libvirt());
   const std::string identity = read_file(fmt::format("/proc/{}/stat", process.pid()));
+  DomainMemory::set_annex_pages(notes / Domain::kAnnex, offered_annex_pages
+                                                            ? *offered_annex_pages
+                                                            : count_small_pages(process));
   auto domain = std::make_unique<Domain>(settings, definition, directory, process);
   if (!domain->is_alive()) throw Error(Error::kNotFound, "{} has stopped", definition.name());
   if (const auto closed = ResumeLatch::find(process)) Hold(notes).begin(closed->was_running);
@@ -49,7 +54,7 @@ std::unique_ptr<Domain> receive_instance(const guest::Settings& settings,
   const Path notes = make_notes(settings.libvirt_uri, definition.libvirt(), directory);
   try {
     auto incoming = std::make_unique<Incoming>(settings, definition.libvirt(), notes, offer);
-    auto domain = take_up(settings, definition, directory);
+    auto domain = take_up(settings, definition, directory, incoming->annex_pages());
     domain->begin_arrival(std::move(incoming));
     return domain;
   } catch (const Error&) {

@@ -106,6 +106,7 @@ std::string Outgoing::begin() {
       without_old_labels(uri_, uuid_, OwnerLock::note_at_source(uri_, uuid_, notes_)));
   link_tag_ = random_id();
   offer.set_link_tag(link_tag_);
+  offer.set_annex_pages(with_annex_.annex_pages());
   disks_.add_to(offer);
   stalls_.set_files(disks_.offered());
   stalls_.check();  // or the destination's QEMU would hang as it opens them

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 
 #include <ranges>
@@ -10,9 +11,31 @@
 #include "page/digest.h"
 
 namespace gangway::libvirt {
+namespace {
+
+constexpr size_t kLeastAnnexPages = 1024;  // which 0.2.0 gave every instance, without a note
+
+Path note_of_size(const Path& annex) { return annex.string() + "-pages"; }
+
+size_t read_annex_pages(const Path& annex) {
+  const Path note = note_of_size(annex);
+  size_t pages = 0;
+  if (std::filesystem::exists(note)) std::ignore = absl::SimpleAtoi(read_file(note), &pages);
+  return std::clamp<size_t>(pages, kLeastAnnexPages, kMaxSmallBlocksBytes / kPageSize);
+}
+
+}  // namespace
+
+void DomainMemory::set_annex_pages(const Path& file, size_t pages) {
+  if (!std::filesystem::exists(file))
+    replace_unsynced_file(note_of_size(file), std::to_string(pages));
+}
 
 DomainMemory::DomainMemory(guest::ProcessMemory& large, const Path& file)
-    : large_(large), first_(large.pages()), annex_(File::open(file, O_RDWR | O_CREAT)) {}
+    : large_(large),
+      first_(large.pages()),
+      annex_(File::open(file, O_RDWR | O_CREAT)),
+      written_(read_annex_pages(file)) {}
 
 void DomainMemory::fill_annex(const SmallBlocks& blocks) {
   const std::string zeros(kPageSize, 0);

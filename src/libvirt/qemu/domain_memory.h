@@ -13,13 +13,16 @@ namespace gangway::libvirt {
 // ordinary pages, once for each rack and before the pause, and the device state refers to them.
 class DomainMemory final : public guest::Memory {
  public:
-  static constexpr size_t kPagesInAnnex = 1024;  // SeaBIOS takes about 50, and a small OVMF 500
+  // Chooses the size of the annex in `file`, unless that exists. A source takes what its small
+  // blocks can hold, and a destination what it is offered. `pages` need not be trusted.
+  static void set_annex_pages(const Path& file, size_t pages);
 
   // `large` must outlive it. The annex is kept in `file`, on a tmpfs, since a later daemon may have
   // to check a paused copy against its move's root.
   DomainMemory(guest::ProcessMemory& large, const Path& file);
 
   const guest::ProcessMemory& large_blocks() const { return large_; }
+  size_t annex_pages() const { return written_.size(); }
 
   // At the source, as a move begins and in its pause. Each distinct page gets one place, and keeps
   // it while a block has that page.
@@ -30,7 +33,7 @@ class DomainMemory final : public guest::Memory {
   // At the destination: the stream as it was before. It does not trust `state`.
   std::string whole_stream(const proto::DomainState& state) const;
 
-  size_t pages() const override { return first_ + kPagesInAnnex; }
+  size_t pages() const override { return first_ + annex_pages(); }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   void write(std::span<const PageNumber> pages, Bytes from) override;
   std::vector<guest::Residence> residence(std::span<const PageNumber> pages) const override;
@@ -53,7 +56,7 @@ class DomainMemory final : public guest::Memory {
   guest::ProcessMemory& large_;
   const PageNumber first_;  // of the annex
   const File annex_;
-  std::array<std::atomic<bool>, kPagesInAnnex> written_{};  // for take_changes()
+  std::vector<std::atomic<bool>> written_;  // for take_changes()
 };
 
 }  // namespace gangway::libvirt

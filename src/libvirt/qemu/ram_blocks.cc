@@ -105,4 +105,12 @@ std::vector<guest::Block> find_large_blocks(const guest::Process& qemu) {
   return blocks;
 }
 
+size_t count_small_pages(const guest::Process& qemu) {
+  size_t bytes = 0;
+  for (const guest::Block& block : guest::find_ram_blocks(qemu)) {
+    if (block.bytes <= kMaxSmallBlockBytes) bytes += block.bytes;
+  }
+  return std::min(bytes, kMaxSmallBlocksBytes) / kPageSize;
+}
+
 }  // namespace gangway::libvirt

@@ -12,6 +12,9 @@ namespace gangway::libvirt {
 // the guest would be wrong. It blocks, and throws Error.
 std::vector<guest::Block> find_large_blocks(const guest::Process& qemu);
 
+// The most pages that its other RAM blocks can hold together. It blocks, and throws Error.
+size_t count_small_pages(const guest::Process& qemu);
+
 // Calls search(address, copy) for each of its heaps, until that returns true. Returns whether it
 // did. `ram` is left out. It blocks.
 bool search_heaps(const guest::Process& qemu, const std::vector<guest::Block>& ram,

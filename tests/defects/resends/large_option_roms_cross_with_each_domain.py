@@ -1,11 +1,8 @@
-"""Two domains have the same four option ROMs of 2 MiB. What does not fit into the 4 MiB that a domain has
-for copies of its small RAM blocks crosses with each of them.
+"""Two domains have the same four option ROMs of 2 MiB. The annex must have room for them all, or
+the rest crosses with each domain.
 
 control: they have one such ROM.
 """
-
-# Open: small RAM blocks are shared only up to 4 MiB for each domain.
-# Breaks: A8
 
 import os
 import sys

@@ -55,6 +55,18 @@ TEST_F(Annex, FollowsTheLargeBlocksAndOutlastsItsDaemon) {
               testing::IsEmpty());
 }
 
+TEST_F(Annex, KeepsTheSizeThatWasChosenWithinItsLimits) {
+  EXPECT_EQ(source_.annex_pages(), 1024) << "as an instance of 0.2.0 has";
+  DomainMemory::set_annex_pages(scratch_ / "large", 2000);
+  DomainMemory(large_, scratch_ / "large").fill_annex({{"roms", pages_from(1000, 2000)}});
+  const DomainMemory later(large_, scratch_ / "large");
+  EXPECT_EQ(later.pages(), kFirst + 2000);
+  EXPECT_TRUE(read(later, {kFirst + 1999}) == page_numbered(2999));
+  DomainMemory::set_annex_pages(scratch_ / "huge", UINT32_MAX);
+  EXPECT_EQ(DomainMemory(large_, scratch_ / "huge").annex_pages() * kPageSize,
+            kMaxSmallBlocksBytes);
+}
+
 TEST_F(Annex, ReportsThePagesThatItChanges) {
   const auto count_written = [&] {
     return source_.take_changes({kFirst, kFirst + 10}, guest::Protect::kAtOnce)

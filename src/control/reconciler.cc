@@ -194,6 +194,7 @@ void Reconciler::sync_racks() {
            proto::DrainRecord::RUNNING;
   };
   cluster.moves_a_second = std::numeric_limits<double>::infinity();
+  std::optional<uint64_t> room;
   for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
     auto asked = specs.extract(rack);
     RackSpec spec = asked ? std::move(asked.mapped()) : RackSpec();
@@ -210,8 +211,21 @@ void Reconciler::sync_racks() {
     }
     cluster.moves_a_second =
         std::min(cluster.moves_a_second, reserves.moves_a_second(rack, spec.cap));
+    if (const auto most = reserves.most_catch_up_room(rack, spec.cap))
+      room = std::min(room.value_or(*most), *most);
     cluster.racks.set_spec(rack, std::move(spec));
   }
+  if (room != published_room_ && limiting_room_.is_due()) limit_room(room);
+}
+
+void Reconciler::limit_room(std::optional<uint64_t> room) {
+  const auto publish = [this, room]() -> Task<> {
+    bool is_stored = false;
+    co_await try_await(publish_room_limit(cluster, room), is_stored);
+    published_room_ = is_stored ? room : UINT64_MAX;
+  };
+  cluster.term.start("limiting the room for catching up",
+                     limiting_room_.run(kReservesLast, publish));
 }
 
 void Reconciler::judge_leaders() {

@@ -53,6 +53,7 @@ class Reconciler {
   void step_drains(const Changes& changes);
   void step_stagings(std::map<std::string, RackSpec>& specs);
   void sync_racks();
+  void limit_room(std::optional<uint64_t> room);
   void judge_leaders();
   void publish_silent_racks();
   void tidy_up();
@@ -66,9 +67,10 @@ class Reconciler {
   LeaderJudge leader_judge_{cluster};
   std::optional<Reserves> reserves_;
   Time reserves_made_;
+  std::optional<uint64_t> published_room_ = UINT64_MAX;  // no cap gives that
   Semaphore one_change_;
   SoleTask publishing_, removing_trials_, gc_;
-  SoleTask pausing_, noting_use_;
+  SoleTask pausing_, limiting_room_, noting_use_;
   SoleTask logging_notices_, storing_clock_, noting_former_hosts_;
 };
 

@@ -36,10 +36,11 @@ std::string rack_of_control_host(const Records& records, const std::string& name
 // At most a minority is behind, and all of those may be served by one member.
 Reserves::Reserves(const Records& records)
     : records_(records),
-      catch_up_bytes_(
+      minority_(
           (std::max({records.settings.all().size(), records.ledger.etcd.members(), size_t{1}}) -
            1) /
-          2 * etcd::catch_up_room(records.ledger.etcd.database_bytes())) {
+          2),
+      catch_up_bytes_(minority_ * etcd::catch_up_room(records.ledger.etcd.database_bytes())) {
   for (const auto& [name, stored] : records.settings.all())
     ++control_hosts_[rack_of_control_host(records, name)];
 }
@@ -55,10 +56,21 @@ uint64_t Reserves::needed(const std::string& rack, uint64_t cap) const {
 
 // A store may outgrow the cap of a drain that is under way, whose open moves must still end. The
 // control hosts' traffic is charged, so there must be something to charge it to.
-uint64_t Reserves::of(const std::string& rack, uint64_t cap) const {
+uint64_t Reserves::largest(const std::string& rack, uint64_t cap) const {
   const uint64_t charged = value_at(control_hosts_, rack) * kLeastForControlHost;
-  const uint64_t left = std::min(ledger::kLeastGranted + charged, cap / 8 / 2);
-  return charged == 0 ? needed(rack, cap) : std::min(needed(rack, cap), cap / 8 - left);
+  return cap / 8 - std::min(ledger::kLeastGranted + charged, cap / 8 / 2);
+}
+
+uint64_t Reserves::of(const std::string& rack, uint64_t cap) const {
+  return control_hosts_.contains(rack) ? std::min(needed(rack, cap), largest(rack, cap))
+                                       : needed(rack, cap);
+}
+
+std::optional<uint64_t> Reserves::most_catch_up_room(const std::string& rack, uint64_t cap) const {
+  if (!control_hosts_.contains(rack) || minority_ == 0) return {};
+  const uint64_t others = ledger::reserve_for(records_.hosts_in(rack).size()) +
+                          control_hosts_.at(rack) * kLeastForControlHost;
+  return (std::max(largest(rack, cap), others) - others) / minority_;
 }
 
 uint64_t Reserves::for_leaders(size_t others, uint64_t cap) {

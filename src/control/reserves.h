@@ -16,6 +16,8 @@ class Reserves {
   // What it needs besides, for its leader to meet so many others at once, as a new one does.
   static uint64_t for_leaders(size_t others, uint64_t cap);
   bool is_outgrown(const std::string& rack, uint64_t cap) const;  // so of() is less than it needs
+  // The most room that the cap has for one member to catch up. Empty without a control host.
+  std::optional<uint64_t> most_catch_up_room(const std::string& rack, uint64_t cap) const;
   uint64_t lowest_cap(const std::string& rack) const;
   // These throw Error::kInvalid, and name the lowest cap that can be kept.
   void check(const std::string& rack, uint64_t cap) const;
@@ -27,8 +29,10 @@ class Reserves {
 
  private:
   uint64_t needed(const std::string& rack, uint64_t cap) const;
+  uint64_t largest(const std::string& rack, uint64_t cap) const;  // in a rack with a control host
 
   const Records& records_;
+  uint64_t minority_;                              // of the store's members
   uint64_t catch_up_bytes_;                        // what the store may put on one uplink at once
   std::map<std::string, uint64_t> control_hosts_;  // how many, by rack
 };

@@ -8,6 +8,7 @@
 
 #include "etcd/checksum.h"
 #include "etcd/gateway.h"
+#include "etcd/room_limit.h"
 #include "etcd/witnesses.h"
 
 namespace gangway::etcd {
@@ -268,14 +269,11 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   });
 }
 
-Task<> Client::await_room(size_t member, size_t bytes) {
-  if (member != own_) co_await catching_up_.take(bytes, room_of_reader(database_bytes_));
-}
-
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const Revision revision = (co_await transact({})).revision;
   const Json list = co_await call("/v3/cluster/member/list", "{}");
   database_bytes_ = number_in(co_await call("/v3/maintenance/status", "{}"), "dbSize");
+  const uint64_t room = room_of_reader(co_await size_for_room(*this));
   const auto votes = [](const Json& member) { return !member.value("isLearner", false); };
   // This host's own member is one of the two, so that only one copy crosses an uplink.
   std::vector<size_t> order{own_};
@@ -285,10 +283,12 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   }
   Witnesses witnesses(std::move(order), std::ranges::count_if(part_of(list, "members"), votes));
   const auto ask = [&](std::string request) -> Task<Page> {
-    const Witnesses::Ask ask_member = [this, request, revision](size_t member, Time deadline) {
-      return read_page_and_strays(
-          *members_[member], request, revision, deadline,
-          [this, member](size_t bytes) { return await_room(member, bytes); });
+    const Witnesses::Ask ask_member = [this, request, revision, room](size_t member,
+                                                                      Time deadline) {
+      return read_page_and_strays(*members_[member], request, revision, deadline,
+                                  [this, member, room](size_t bytes) -> Task<> {
+                                    if (member != own_) co_await catching_up_.take(bytes, room);
+                                  });
     };
     const Time began = now();
     try {
@@ -333,8 +333,13 @@ Task<> Client::watch(Revision after, Duration silence,
        {{"key", kFirstKey}, {"range_end", kTilde}, {"start_revision", std::to_string(after + 1)}}}};
   Gateway& member = *members_[watched_];
   Revision present = std::numeric_limits<Revision>::max();  // the store's, when the watch began
+  // A watch must not wait for the limit, since it mostly has little to replay.
+  const auto size = std::make_shared<uint64_t>(0);
+  spawn("reading the room's limit",
+        [this, size]() -> Task<> { *size = co_await size_for_room(*this); });
   const auto pace = [&, position = watched_](size_t bytes) -> Task<> {
-    if (after < present) co_await await_room(position, bytes);
+    if (after < present && position != own_)
+      co_await catching_up_.take(bytes, room_of_reader(*size));
   };
   watched_ = (watched_ + 1) % members_.size();  // for the next watch, since this one can only fail
   const auto take_line = [&](const Json& line) {

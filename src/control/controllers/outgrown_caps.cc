@@ -2,6 +2,7 @@
 
 #include "control/drain/routes.h"
 #include "control/reserves.h"
+#include "etcd/room_limit.h"
 
 namespace gangway::control {
 
@@ -26,6 +27,19 @@ Task<> pause_outgrown(ClusterView& cluster, std::string rack, std::vector<proto:
                                        format_bit_rate(reserves.lowest_cap(rack)))};
     });
   }
+}
+
+Task<bool> publish_room_limit(ClusterView& cluster, std::optional<uint64_t> room) {
+  const std::string key = etcd::kRoomLimitKey;
+  std::optional<std::string> value;
+  if (room) value = std::to_string(etcd::largest_database_within(*room));
+  etcd::Transaction transaction;
+  transaction.expect[key] = 0;
+  etcd::Outcome read = co_await cluster.ledger.etcd.transact(transaction);
+  if (read.found[key].value == value.value_or("")) co_return true;
+  transaction.expect[key] = read.found[key].revision;
+  transaction.writes[key] = value;
+  co_return co_await cluster.term.write(std::move(transaction));
 }
 
 }  // namespace gangway::control

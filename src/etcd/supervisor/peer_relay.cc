@@ -2,6 +2,7 @@
 
 #include <boost/asio/write.hpp>
 
+#include "etcd/room_limit.h"
 #include "etcd/supervisor/member.h"
 #include "net/network.h"
 #include "net/resolve.h"
@@ -14,7 +15,8 @@ using asio::ip::tcp;
 constexpr Duration kLookEvery = 250ms;
 // Longer than the time between two looks, one of which waits a second for a silent member.
 constexpr Duration kProofLasts = 1500ms;
-constexpr size_t kMostConnections = 64;  // of one address; a member has about ten
+constexpr Duration kReadLimitEvery = 1s;  // while a member is behind
+constexpr size_t kMostConnections = 64;   // of one address; a member has about ten
 constexpr size_t kPiece = 16 * kKiB;
 
 }  // namespace
@@ -37,6 +39,7 @@ void PeerRelay::start() {
     throw Error(Error::kFailed, "listening on {}: {}", address, error.code().message());
   }
   spawn("following the store's members", follow_members());
+  spawn("following the room for catching up", follow_room());
   spawn("accepting the store's peers", [this]() -> Task<> {
     for (;; co_await sleep(kLookEvery)) co_await try_await(accept());
   });
@@ -78,8 +81,16 @@ Task<> PeerRelay::copy(Socket& from, Socket& to, Peer& peer) {
   for (std::string piece(kPiece, 0);;) {
     const size_t size = co_await from.async_read_some(asio::buffer(piece), asio::use_awaitable);
     if (now() > std::max(all_current_until_, std::min(current_until_, peer.current_until)))
-      co_await peer.limiter.take(size, room_of_relay(etcd_.database_bytes()));
+      co_await peer.limiter.take(size, room_of_relay(size_for_room_));
     co_await asio::async_write(to, asio::buffer(piece, size), asio::use_awaitable);
+  }
+}
+
+Task<> PeerRelay::follow_room() {
+  for (;; co_await sleep(kLookEvery)) {
+    size_for_room_ = 0;
+    for (; now() > all_current_until_; co_await sleep(kReadLimitEvery))
+      size_for_room_ = co_await size_for_room(etcd_);
   }
 }
 

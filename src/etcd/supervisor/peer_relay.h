@@ -30,12 +30,14 @@ class PeerRelay {
   Task<> serve(Socket outer);
   Task<> copy(Socket& from, Socket& to, Peer& peer);
   Task<> follow_members();
+  Task<> follow_room();
 
   const SupervisorSettings& settings_;
   Socket etcd_port_;  // only bound, so that the kernel gives that port to nobody else
   Client etcd_;
   asio::ip::tcp::acceptor acceptor_{loop()};
   std::map<asio::ip::address, Peer> peers_;
+  uint64_t size_for_room_ = 0;
   Time current_until_{};      // of this host's member
   Time all_current_until_{};  // a member may call from another address than its own
 };

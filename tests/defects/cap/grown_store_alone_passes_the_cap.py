@@ -1,11 +1,9 @@
 """A control host stands in rack r01, which has the lowest cap that is accepted. The store then grows to
-many times its size, while that host is cut off. It catches up at a rate that follows the store's size.
+many times its size, while that host is cut off. It must catch up within that cap.
 
 control: the store does not grow, and as many bytes are only in its log.
 """
 
-# Open: the room for catching up grows with the store, and beyond a cap that is in force.
-# Breaks: A10
 # Slow: it takes about a minute.
 
 import sys

@@ -22,7 +22,7 @@ Keeping them as held would have been simpler. But under a thin cap they can be a
 
 **When a leader fails**, its successor grants nothing until the old one no longer can: 1.35 s after its election, or after a host's unanswered takeover notice in the ledger.
 Overdue bytes are charged to the new leader, in both racks. A sender that is cut off cannot report its own, so the new leader leaves room for them until their grants
-have expired: for 5 s, by default. That room is an eighth of the cap if the old leader had promised to let senders hold no more, and otherwise half. (`rack/hold_promise.h`)
+have expired, and [a frozen sender's receiver has given up](bugs/frozen-senders-bytes-pass-a-new-leaders-cap.md): for 65 s, by default. That room is an eighth of the cap if the old leader had promised to let senders hold no more, and otherwise half. (`rack/hold_promise.h`)
 
 **A grant expires** after `failure_timeout` and 2 s more. A sender whose bytes are held up has both racks' leaders renew it, twice a second. A leader does so only while
 the ledger confirms it, and leaves room for the bytes if it has not granted them itself. If a grant expires, the sender closes that connection, which discards the bytes and aborts its move.

@@ -1,10 +1,8 @@
 """A host goes down, and comes back with only the first quarter of its log of staged pages. "Pages do not
-count if their host has lost any." But a guest's list of pages is written last, so the log now names no
-owner. `list_guests()` takes it for a log of 0.2.0, and calls it whole. So the guest still counts as staged.
+count if their host has lost any." A guest's list of pages is written last, and a log without it must not
+pass for one of 0.2.0, which has no lists.
 Control: the whole log is lost."""
 
-# Open: a log that has lost its lists counts as whole.
-# Breaks: F11
 # Slow: it waits for the staging to notice the loss.
 
 import os

@@ -1,12 +1,10 @@
 """A sender's large packets are lost in the core, and small ones pass, so its connections stay alive.
 Its daemon freezes, and its rack's leader dies. The receiving rack loses the store, and so does not hear
-that those moves are aborted. The path mends once the new leader grants the whole cap.
+that those moves are aborted. The path mends once the old grants have expired.
 
 control: the daemon does not freeze.
 """
 
-# Open: a new leader leaves no lasting room for the bytes in a frozen daemon's sockets.
-# Breaks: A10
 # Slow: it waits for TCP's sixth retransmission.
 
 import sys
@@ -44,7 +42,7 @@ def case():
         nft(core, "delete table ip large")
         time.sleep(8)
         share = peaks(lab, begin)["r01", "out"] / CAP
-        assert share > 0.8, "the other drain must fill the uplink"
+        assert share > 0.4, "the other drain must fill the half that a new leader grants"
         return share > 1, f"the fullest second had {share:.2f} times the cap"
 
 

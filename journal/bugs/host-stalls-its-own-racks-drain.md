@@ -20,7 +20,7 @@ The first version let one ask stop the leader's own moves for good: an ask for t
 
 **What is left.**
 
-- A leader can [report false progress](leader-reports-false-progress.md), or [stall stagings and repairs](leader-stalls-stagings-and-repairs.md). Two hostile hosts of one rack can take turns.
+- A leader can [report false progress](leader-reports-false-progress.md). Two hostile hosts of one rack can take turns.
   Revoking the host ends each of these.
 - A member can still slow its rack: false reports take up to three fifths of the uplink, and false renewals half. Under about 6 Mbps the reports can take all, since the shares are those of 8 Mbps.
 - By reading: asks that name racks which do not exist make the leader look each one up, and that is charged to the uplink and to no host.

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kTick = 50ms;
 constexpr size_t kGuestsPerStep = 1000;
 constexpr Duration kReservesLast = 250ms;  // making them reads every host
+constexpr Duration kListRepairsEvery = 1s;
 constexpr Duration kGcInterval = 5s;
 constexpr Duration kNoticeInterval = 250ms;
 constexpr Duration kWithdrawalWait = 5s;
@@ -230,12 +231,27 @@ void Reconciler::limit_room(std::optional<uint64_t> room) {
 
 void Reconciler::judge_leaders() {
   for (const auto& [id, drain] : drains_) {
-    if (drain->stalled_for() < LeaderCase::kPatience) continue;
+    const bool is_overdue = drain->watchdog().is_overdue();
+    const Duration stalled = is_overdue ? LeaderCase::kPatienceWithOrders : drain->stalled_for();
+    if (stalled < LeaderCase::kPatience) continue;
     std::map<std::string, RackSpec> specs;
     drain->add_specs(specs);
-    leader_judge_.note_stall(drain->stalled_for(), specs);
+    leader_judge_.note_stall(stalled, specs);
+    if (is_overdue) leader_judge_.note_stall(stalled, drain->watchdog().working_racks());
   }
-  leader_judge_.step();
+  bool has_work = !drains_.empty();
+  for (const auto& [id, stager] : stagers_) {
+    has_work |= stager->is_at_work();
+    if (stager->watchdog().stalled_for() >= LeaderCase::kPatience)
+      leader_judge_.note_stall(stager->watchdog().stalled_for(),
+                               stager->watchdog().working_racks());
+  }
+  if (now() >= repairs_listed_ + kListRepairsEvery) {
+    repairing_racks_ = images.racks_lacking_replicas();
+    repairs_listed_ = now();
+  }
+  for (const std::string& rack : repairing_racks_) leader_judge_.note_repair(rack);
+  leader_judge_.step(has_work);
 }
 
 // For the other control hosts: see stand_by() in coordinator.cc.

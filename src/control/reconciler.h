@@ -65,6 +65,8 @@ class Reconciler {
   std::map<std::string, std::shared_ptr<Stager>> stagers_;
   std::deque<std::string> unexamined_;  // hosts that have changed
   LeaderJudge leader_judge_{cluster};
+  Names repairing_racks_;
+  Time repairs_listed_;
   std::optional<Reserves> reserves_;
   Time reserves_made_;
   std::optional<uint64_t> published_room_ = UINT64_MAX;  // no cap gives that

@@ -373,6 +373,16 @@ std::optional<Event> ImageReplicas::report_off_rack(
   return event;
 }
 
+Names ImageReplicas::racks_lacking_replicas() const {
+  Names racks;
+  for (const std::string& name : queue_.pending()) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest != nullptr && !guest->has_uncommitted() && !is_useless(*guest) && !is_healthy(*guest))
+      racks.insert(home_of(*guest));
+  }
+  return racks;
+}
+
 api::ImageHealth ImageReplicas::health() const {
   api::ImageHealth health;
   health.set_images(cluster_.records.images());

@@ -19,6 +19,7 @@ class ImageReplicas {
   // `affected` are the guests that changed, and those of the hosts that did.
   void step(const Changes& changes, const std::vector<const std::string*>& affected);
   api::ImageHealth health() const;
+  Names racks_lacking_replicas() const;  // the homes of the images that have too few there
 
  private:
   struct Dialling {

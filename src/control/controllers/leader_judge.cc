@@ -12,16 +12,22 @@ constexpr Duration kHostTimeout = 2s;
 }  // namespace
 
 void LeaderJudge::note_stall(Duration stalled_for, const std::map<std::string, RackSpec>& specs) {
-  longest_stall_ = std::max(longest_stall_, stalled_for);
+  Names racks;
   for (const auto& [source, spec] : specs) {
-    for (const proto::MoveOrder& order : spec.orders) {
-      for (const std::string& rack : {source, cluster_.records.rack_of(order.destination())})
-        stalled_orders_[rack] = std::max(stalled_orders_[rack], stalled_for);
-    }
+    for (const proto::MoveOrder& order : spec.orders)
+      racks.insert({source, cluster_.records.rack_of(order.destination())});
   }
+  note_stall(stalled_for, racks);
 }
 
-void LeaderJudge::step() {
+void LeaderJudge::note_stall(Duration stalled_for, const Names& racks) {
+  longest_stall_ = std::max(longest_stall_, stalled_for);
+  for (const std::string& rack : racks)
+    stalled_orders_[rack] = std::max(stalled_orders_[rack], stalled_for);
+}
+
+void LeaderJudge::step(bool has_work) {
+  const Names repairing = std::exchange(repairing_, {});
   const Duration longest = std::exchange(longest_stall_, {});
   const auto stalled_orders = std::exchange(stalled_orders_, {});
   const auto is_missing = [&](const std::string& host) { return !cluster_.racks.live(host); };
@@ -31,16 +37,20 @@ void LeaderJudge::step() {
     const bool is_lost = rack.facts.has_lost_leader(
         cluster_.racks.reachable(name), cluster_.ledger.takeover_notices.revision(name), now());
     const proto::BarredLeader* barred = cluster_.ledger.bars.find(name);
+    const bool is_repairing = repairing.contains(name);
+    // A repair never gives up, so it must not depose one leader after another.
+    if (!is_repairing || barred != nullptr) rack.repaired_at = now();
+    const Duration stalled = std::max(longest, is_repairing ? now() - rack.repaired_at : 0s);
     // The barred host may be the only one that can take over.
-    if (barred != nullptr && (cluster_.records.open_drains().empty() ||
-                              (is_lost && barred->host() != leader.record.host()) ||
-                              (rack.deposing.is_due() && cluster_.racks.silent().contains(name)))) {
+    if (barred != nullptr &&
+        ((!has_work && !is_repairing) || (is_lost && barred->host() != leader.record.host()) ||
+         (rack.deposing.is_due() && cluster_.racks.silent().contains(name)))) {
       if (!rack.lifting.is_due()) continue;
       cluster_.term.start("lifting the bar in rack " + name,
                           rack.lifting.run(0s, [this, name] { return lift_bar(name); }));
-    } else if (longest > 0s && rack.deposing.is_due()) {
+    } else if (stalled > 0s && rack.deposing.is_due()) {
       const LeaderCase::Stall stall{
-          longest, value_at(stalled_orders, name),
+          stalled, value_at(stalled_orders, name),
           std::ranges::any_of(cluster_.records.hosts_in(name), is_missing)};
       const auto charge = rack.facts.judge(stall, now());
       if (!charge) continue;
@@ -101,7 +111,7 @@ Task<> LeaderJudge::bar(std::string rack, std::string host,
   const Event event{
       .kind = "deposed",
       .subject = host,
-      .text = fmt::format("a drain has stalled while it led rack {}, so another host leads", rack)};
+      .text = fmt::format("work has stalled while it led rack {}, so another host leads", rack)};
   if (!co_await cluster_.term.write(std::move(transaction), event)) co_return;
 
   proto::LeaveLeader order;

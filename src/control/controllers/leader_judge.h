@@ -5,9 +5,9 @@
 
 namespace gangway::control {
 
-// Deposes a rack's leader that seems to stall a drain, and has the ledger bar it until no drain is
-// open. Any host can become the leader, and its neighbours cannot tell one that grants nothing from
-// one whose uplink is full. A false alarm costs one election. Loop only.
+// Deposes a rack's leader that seems to stall a drain, a staging or a repair. The ledger then bars
+// it until those have ended. Any host can become the leader, and its neighbours cannot tell one
+// that grants nothing from one whose uplink is full. A false alarm costs one election. Loop only.
 //
 // Only one host of a rack is barred at a time, and only while the rack has a leader that answers.
 // So a bar never leaves a rack without one.
@@ -17,11 +17,15 @@ class LeaderJudge {
 
   // Before a step, for each drain that has stalled for LeaderCase::kPatience, with its own specs.
   void note_stall(Duration stalled_for, const std::map<std::string, RackSpec>& specs);
-  void step();
+  void note_stall(Duration stalled_for, const Names& racks);  // which all have work to do
+  // Likewise, for a rack in which an image lacks a replica. Its leader may be hiding a host.
+  void note_repair(const std::string& rack) { repairing_.insert(rack); }
+  void step(bool has_work);  // whether a drain is open, or a staging is at work
 
  private:
   struct Rack {
     LeaderCase facts;
+    Time repaired_at = now();  // when it last needed no repair
     SoleTask deposing, lifting;
   };
 
@@ -33,6 +37,7 @@ class LeaderJudge {
   ClusterView& cluster_;
   std::map<std::string, Rack> racks_;
   Duration longest_stall_{};
+  Names repairing_;
   std::map<std::string, Duration> stalled_orders_;  // by the racks that they leave or enter
 };
 

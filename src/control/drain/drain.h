@@ -28,6 +28,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   Duration stalled_for() const {
     return state_.record.state() == proto::DrainRecord::RUNNING ? state_.stall.stalled_for() : 0s;
   }
+  const Watchdog& watchdog() const { return watchdog_; }
   bool may_act_on_old_rules() const { return dispatcher_.may_act_on_old_rules(); }
   bool includes(const std::string& guest) const { return state_.guests.contains(guest); }
 

@@ -36,6 +36,7 @@ Watchdog::Watchdog(DrainState& state) : state_(state) {
 
 void Watchdog::step() {
   if (state_.record.state() == proto::DrainRecord::PAUSED) state_.stall.restart(now());
+  if (state_.record.state() != proto::DrainRecord::RUNNING) results_.restart(now());
   if (storing_.is_due() && state_.record.state() <= proto::DrainRecord::PAUSED) store_stall();
   if (state_.record.state() != proto::DrainRecord::RUNNING) return;
   if (now() >= next_look_) observe();
@@ -50,11 +51,14 @@ void Watchdog::observe() {
   const auto left = count_things_left(), before = std::exchange(things_left_, left);
   const size_t handed_over = count_handed_over();
   if (handed_over > std::exchange(handed_over_, handed_over) || left.first < before.first ||
-      left.second < before.second)
+      left.second < before.second) {
     state_.stall.restart(now());
+    results_.restart(now());
+  }
 
   const Guests awaited = awaited_guests();
   state_.stall.tick(now(), moves_among(awaited));
+  await_results(awaited);
   double sent = 0;
   for (const LeavingGuest* entry : state_.moving) sent += 1 - entry->share_left;
   if (sent > std::exchange(shares_sent_, sent)) state_.stall.note_work(now());
@@ -62,7 +66,25 @@ void Watchdog::observe() {
   if (state_.stall.stalled_for() < kAskInterval || now() < next_question_) return;
   next_question_ = now() + kAskInterval;
   state_.start_task("asking hosts for their progress",
-                    [this, questions = questions_about(awaited)] { return ask_hosts(questions); });
+                    [this, questions = questions_about(awaited)] {
+                      return ask_for_work(cluster_, questions, state_.stall);
+                    });
+}
+
+void Watchdog::await_results(const Guests& guests) {
+  working_racks_.clear();
+  uint64_t bytes = 0, cap = state_.record.cap_bits_per_second();
+  for (const proto::GuestRecord* guest : guests) {
+    const Names workers = workers_of(*guest);
+    if (!workers.empty()) bytes += guest->definition().memory_bytes();
+    for (const std::string& host : workers) working_racks_.insert(cluster_.records.rack_of(host));
+  }
+  for (const std::string& rack : working_racks_) cap = cluster_.records.cap_within(rack, cap);
+  results_.tick(now(), bytes, cap);
+}
+
+bool Watchdog::is_overdue() const {
+  return results_.is_overdue() && state_.stall.stalled_for() < LeaderCase::kPatienceWithOrders;
 }
 
 uint64_t Watchdog::count_commits() const {
@@ -179,12 +201,12 @@ std::map<std::string, proto::AskLastWork> Watchdog::questions_about(const Guests
 }
 
 // The question goes through the racks' leaders, whose connections are open and under the cap.
-Task<> Watchdog::ask_hosts(std::map<std::string, proto::AskLastWork> questions) {
+Task<> ask_for_work(ClusterView& cluster, std::map<std::string, proto::AskLastWork> questions,
+                    StallClock& clock) {
   const auto take = [&](const std::string&, const proto::LastWork& reply) {
-    if (reply.has_ms_ago()) state_.stall.note_work(now() - reply.ms_ago() * 1ms);
+    if (reply.has_ms_ago()) clock.note_work(now() - reply.ms_ago() * 1ms);
   };
-  // Silence is no progress.
-  co_await cluster_.racks.ask_each<proto::LastWork>("", questions, kAskInterval, take);
+  co_await cluster.racks.ask_each<proto::LastWork>("", questions, kAskInterval, take);
 }
 
 // In this state the ledger opens no move, and the coordinator aborts those that are open.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/drain/drain_state.h"
+#include "control/drain/overdue_clock.h"
 
 namespace gangway::control {
 
@@ -13,6 +14,8 @@ class Watchdog {
  public:
   explicit Watchdog(DrainState& state);  // it takes over the stall that an earlier term stored
   void step();
+  bool is_overdue() const;  // work is reported, but has had no result for too long
+  const Names& working_racks() const { return working_racks_; }
 
  private:
   using Guests = std::vector<const proto::GuestRecord*>;
@@ -22,7 +25,7 @@ class Watchdog {
   size_t count_handed_over() const;
   Guests awaited_guests() const;
   StallClock::Moves moves_among(const Guests& guests) const;
-  Task<> ask_hosts(std::map<std::string, proto::AskLastWork> questions);
+  void await_results(const Guests& guests);
   std::map<std::string, proto::AskLastWork> questions_about(const Guests& guests) const;
   uint64_t count_commits() const;
   void store_stall();
@@ -30,6 +33,8 @@ class Watchdog {
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
+  OverdueClock results_{now()};
+  Names working_racks_;
   Time next_look_;
   Time next_question_;
   std::pair<size_t, size_t> things_left_;
@@ -37,5 +42,9 @@ class Watchdog {
   double shares_sent_ = 0;  // by the open moves
   SoleTask giving_up_, storing_;
 };
+
+// Asks hosts, by rack, when they last worked, and tells `clock`. Silence is no progress.
+Task<> ask_for_work(ClusterView& cluster, std::map<std::string, proto::AskLastWork> questions,
+                    StallClock& clock);
 
 }  // namespace gangway::control

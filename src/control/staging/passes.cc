@@ -139,6 +139,25 @@ void Passes::list(Pass& pass, uint64_t cap, std::map<std::string, RackSpec>& spe
   }
 }
 
+Passes::Work Passes::work() const {
+  Work work;
+  for (const Pass& pass : passes_) {
+    work.racks.insert({pass.source_rack, pass.order.destination_rack()});
+    if (cluster_.racks.progress(pass.source_rack, pass.order.id()) == nullptr) continue;
+    if (const proto::GuestRecord* guest = cluster_.records.guest(pass.order.guest()))
+      work.bytes += guest->definition().memory_bytes();
+  }
+  return work;
+}
+
+std::vector<Passes::Ended> Passes::fail_all(const std::string& reason) {
+  std::vector<Ended> ended;
+  for (const Pass& pass : std::exchange(passes_, {}))
+    ended.push_back({pass.order.guest(), pass.round, ending(StagePass::FAILED, reason)});
+  ordered_from_.clear();
+  return ended;
+}
+
 size_t Passes::running() const {
   return std::ranges::count_if(passes_, [&](const Pass& pass) {
     return cluster_.racks.progress(pass.source_rack, pass.order.id()) != nullptr;

@@ -25,8 +25,15 @@ class Passes {
   // which must have the drains' wishes already. A pass that is STOPPED is ordered again later.
   std::vector<Ended> step(const proto::DrainRecord& staging,
                           std::map<std::string, RackSpec>& specs);
+  std::vector<Ended> fail_all(const std::string& reason);  // without waiting for their leaders
 
   void hold_cap(uint64_t cap, RackSpec& rack) const;  // unless a drain uses that rack
+
+  struct Work {
+    Names racks;         // at either end of a pass
+    uint64_t bytes = 0;  // the memory of the guests whose passes have started
+  };
+  Work work() const;
 
   bool empty() const { return passes_.empty(); }
   size_t running() const;

@@ -53,6 +53,13 @@ void note_pages_out_of_reach(const ClusterView& cluster, const StagedHosts& hold
 void Stager::step(std::map<std::string, RackSpec>& specs) {
   const DrainRecord& current = record();
   for (const Passes::Ended& ended : passes_.step(current, specs)) note(ended);
+  watchdog_.step(current, passes_);
+  if (watchdog_.has_run_out()) {
+    const std::string reason =
+        "the staging made no progress for " + format_duration(StallClock::kLimit);
+    for (const Passes::Ended& ended : passes_.fail_all(reason)) note(ended);
+    plans_ = kMaxPlans;
+  }
   if (cluster_.records.open_stagings().contains(id_)) {
     const proto::Staging& staging = current.staging();
     Names racks = source_racks(cluster_.records, staging);
@@ -101,6 +108,10 @@ bool Stager::is_over() const {
          !cluster_.records.open_drains().contains(id_) && passes_.empty() && news_ == stored_news_;
 }
 
+bool Stager::is_at_work() const {
+  return cluster_.records.open_stagings().contains(id_) && !is_ready(record().staging());
+}
+
 // A round that is at work is let end, however short a time the staging is to be kept.
 bool Stager::has_expired() const {
   const proto::Staging& staging = record().staging();
@@ -116,6 +127,7 @@ bool Stager::is_ending() const {
 void Stager::note(const Passes::Ended& ended) {
   const StagePass& pass = ended.pass;
   ++news_;
+  if (pass.outcome() == StagePass::DONE) watchdog_.restart();
   // A round ends on answers from after its last pass.
   for (const proto::StagedGuest& guest : record().staging().guests()) {
     if (passes_.empty() || guest.guest() == ended.guest) holders_.ask_again(guest.destination());

@@ -2,7 +2,7 @@
 
 #include "control/drain/forecast.h"
 #include "control/drain/plan.h"
-#include "control/staging/passes.h"
+#include "control/staging/pass_watchdog.h"
 #include "control/staging/staged_hosts.h"
 
 namespace gangway::control {
@@ -18,6 +18,8 @@ class Stager : public std::enable_shared_from_this<Stager> {
 
   void step(std::map<std::string, RackSpec>& specs);  // after the drains have added theirs
   bool is_over() const;
+  bool is_at_work() const;  // it is open, and its round has not ended
+  const PassWatchdog& watchdog() const { return watchdog_; }
   bool awaits_holders() const { return holders_.is_awaited(record().staging()); }
 
   api::Drain progress() const;
@@ -48,6 +50,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
   const std::function<OtherDrains()> others_;
   const Time began_ = now();
   Passes passes_{cluster_};
+  PassWatchdog watchdog_{cluster_};
   StagedHosts holders_{cluster_};
   SoleTask task_;  // all of the above, so that no two write at once
   uint32_t planned_round_ = 0;

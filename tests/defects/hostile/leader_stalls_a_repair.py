@@ -1,10 +1,8 @@
 """One of an image's two holders is lost. A third host leads their rack, and tells the coordinator that
-it has only the other holder. So the fourth host gets no replica. With `control`, it tells the truth.
+it has only the other holder. The fourth host must get a replica. With `control`, it tells the truth.
 """
 
-# Open: only a drain that stalls has a leader judged.
-# Breaks: D3, I2
-# Slow: it waits for longer than a drain would need to depose that leader.
+# Slow: it waits 12 s for the leader to be deposed.
 
 import sys
 

@@ -1,10 +1,8 @@
-"""A host leads its rack, and starts none of its neighbour's orders. A drain would depose it after 45 s,
-and give up after 2 minutes. A staging does neither. With `control`, that host is only killed.
+"""A host leads its rack, and starts none of its neighbour's orders. A staging must depose it, or
+give up, as a drain does. With `control`, that host is only killed.
 """
 
-# Open: a staging has no clock of stalls.
-# Breaks: I2, M7
-# Slow: it waits for longer than a drain would.
+# Slow: it waits 45 s for the leader to be deposed.
 
 import sys
 

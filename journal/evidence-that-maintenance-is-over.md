@@ -11,10 +11,11 @@ The roll stores those boots. Only the administrator's explicit word replaces tha
 | A process group or a session | `setsid` and daemons leave them |
 | A cgroup | The client runs on a laptop, without root |
 | **A subreaper for each command** | Chosen. A harmless daemon is awaited too: Ansible's ssh masters for 60 s, and one that never ends until `--host-timeout`. A killed shell now has the status 128 plus its signal |
-| Await new boots by default | It alone would cover a reboot that another service has queued. But each roll that reboots nothing, which the released manual allows, would stop at each rack after 30 minutes |
+| **Await new boots by default** | Chosen later. It alone covers a reboot that another service has queued. We first declined it, since a roll that reboots nothing stops after 30 minutes unless it has `--reboots=false`. But that loses time, and the old default lost guests |
+| Refuse a roll that does not say whether it reboots | It fails sooner, but also breaks each script whose command reboots and waits |
 | Wait some fixed time for a reboot | A guess again |
 
-With `--reboots`, a rack's control hosts must now reboot too, and a failed command holds its rack. `--no-reboot` is the way out of both.
+Unless the roll has `--reboots=false`, a rack's control hosts must now reboot too, and a failed command holds its rack. `--no-reboot` is the way out of both.
 
 `host forget` cannot ask a silent host, and a host that has left the cluster may well stay on. So that case takes the administrator's word, `--has-left`. Scripts that remove such hosts need that option.
 
@@ -31,5 +32,5 @@ Each of these rules first had two copies that differed, and an independent revie
 
 ## What remains
 
-- **A reboot that waits in another service, without `--reboots`.** To the client and to every host, such a command looks just like `true`.
+- **A reboot that waits in another service, despite `--reboots=false`.** To the client and to every host, such a command looks just like `true`.
 - **[A command that is stopped, and goes on later.](bugs/stopped-command-goes-on-with-a-stale-safe.md)** Gangway gives its rack no guest, but a domain that somebody starts there with `virsh` is not protected.

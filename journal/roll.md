@@ -21,7 +21,7 @@ What the design had to get right:
   The refusal changes nothing, so a first client that is still alive goes on.
 - **The store can be slow between "safe" and the command.** So the rack is judged again after that write, and in each repeat of a lost reply. From the write on, it cannot be uncordoned.
 - **A host counts as live for seconds after its power is cut.** So each host and its libvirt are asked anew. A command that only orders a reboot can still end before anything happens.
-  Only a new boot id excludes that, but demanding one would stop every roll that reboots nothing. Hence `--reboots`.
+  Only a new boot id excludes that, but demanding one would stop every roll that reboots nothing. Hence `--reboots`, which [has since become the default](evidence-that-maintenance-is-over.md).
 - **Racks start in sets, not in a sliding window.** With `--return`, a rack that started early would take along the guests that another had parked there, and then bring them back to the wrong rack.
 
 ## Moves

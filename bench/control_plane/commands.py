@@ -59,7 +59,9 @@ def main() -> None:
                 raise SystemExit(done.stderr)
             return f"{time.monotonic() - start:.2f}"
 
-        roll = cluster.gangway("roll", "r001", "r002", "r003", "--run", "true", "--cap", "400Gbps")
+        roll = cluster.gangway(
+            "roll", "r001", "r002", "r003", "--reboots=false", "--run", "true", "--cap", "400Gbps"
+        )
         print(f"a roll of 1,920 guests: {roll['moves']['committed']} moves", flush=True)
         for words in QUESTIONS + CHANGES:
             times = ", ".join(seconds(words) for _ in range(3 if words in QUESTIONS else 1))

@@ -42,6 +42,15 @@ auto pass_to(auto& api, auto method) {
   };
 }
 
+// A reboot that waits in another service shows nowhere. So only the caller's explicit word lets a
+// roll go on without one, although the message reads a missing field as false.
+RollRequest with_default_reboots(RollRequest in, const Request& request) {
+  const Json body = Json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  const auto is_given = [&](const char* key) { return body.contains(key) && !body[key].is_null(); };
+  if (!is_given("await_reboot") && !is_given("awaitReboot")) in.set_await_reboot(true);
+  return in;
+}
+
 void require_administrator(const Request& request, std::string_view what) {
   if (request.caller.role != net::Identity::Role::kAdmin)
     throw Error(Error::kDenied, "only an administrator may read {}", what);
@@ -161,8 +170,11 @@ void Service::add_roll_routes() {
   // Says what a roll would do, and changes nothing.
   routes_.add<RollRequest, RollPlan>("POST /v1/roll-plans",
                                      [this](auto in, auto&) { return rolls_.plan(in); });
-  // Starts a roll, or takes over the open one of the same racks.
-  routes_.add<RollRequest, Roll>("POST /v1/rolls", pass_to(rolls_, &RollApi::start));
+  // Starts a roll, or takes over the open one of the same racks. `await_reboot` is true unless the
+  // body says otherwise.
+  routes_.add<RollRequest, Roll>("POST /v1/rolls", [this](auto in, auto& request) {
+    return pass_to(rolls_, &RollApi::start)(with_default_reboots(std::move(in), request), request);
+  });
   // Lists the rolls.
   routes_.add<Empty, RollList>("GET /v1/rolls",
                                [this](auto, auto&) { return at_once(rolls_.list()); });

@@ -48,13 +48,14 @@ std::string what_next(const Roll& roll) {
   for (const api::Drain& drain : roll.open_drains())
     text += fmt::format("Drain {} goes on.\n", drain.id());
   for (const Roll::Rack& rack : roll.racks()) {
-    if (roll.state() != Roll::CANCELLED || rack.step() != Roll::Rack::RUNNING ||
+    const bool is_check = rack.step() == Roll::Rack::CHECKING;
+    if (roll.state() != Roll::CANCELLED || (!is_check && rack.step() != Roll::Rack::RUNNING) ||
         !rack.failure().empty())
       continue;
     text += fmt::format(
-        "Its command for {} may still run. That rack stays cordoned until the roll's client "
+        "Its {} for {} may still run. That rack stays cordoned until the roll's client "
         "reports its end,\nor you make sure of that and run `gangway rolls cancel {} --ended`.\n",
-        rack.name(), roll.id());
+        is_check ? "check" : "command", rack.name(), roll.id());
   }
   if (roll.state() != Roll::STOPPED) return text;
   const char* advice =

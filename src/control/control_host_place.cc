@@ -15,14 +15,18 @@ bool cannot_be_compared(std::string_view a, std::string_view b) {
   return !a.empty() && !b.empty() && is_numeric(a) != is_numeric(b);
 }
 
+bool has_housemate(const proto::ControlSettings& control, const std::string& host) {
+  return std::ranges::any_of(control.housemates(),
+                             [&](const auto& mate) { return mate.host() == host; });
+}
+
 // One machine may have several addresses, but has one kernel. As in is_same_machine(), a trial on
 // loopback addresses is taken for several machines; so are containers that name different racks.
 bool shares_a_kernel(const proto::ControlSettings& control, const proto::HostRecord& host) {
   if (control.address().starts_with("127.")) return false;
   if (!control.rack().empty() && control.rack() != host.rack()) return false;
   return (!host.boot_id().empty() && control.boot_id() == host.boot_id()) ||
-         std::ranges::any_of(control.housemates(),
-                             [&](const auto& mate) { return mate.host() == host.name(); });
+         has_housemate(control, host.name());
 }
 
 // "R-01" and "r1" both become "r1".
@@ -33,6 +37,19 @@ std::string plain_spelling(std::string_view name) {
     if (absl::ascii_isalnum(each) && !leads_number) plain += absl::ascii_tolower(each);
   }
   return plain;
+}
+
+// "Rack-01" and "r1" both become "r1.". It is stricter than may_be_one_rack(), since a site may
+// well have the racks "1-11" and "11-1", or "a1" and "ab1".
+std::string rack_key(std::string_view name) {
+  std::string key;
+  for (size_t i = 0; i < name.size(); ++i) {
+    if (absl::ascii_isalpha(name[i])) key += absl::ascii_tolower(name[i]);
+    if (!absl::ascii_isdigit(name[i])) continue;
+    if (name[i] != '0' || (!key.empty() && absl::ascii_isdigit(key.back()))) key += name[i];
+    if (i + 1 == name.size() || !absl::ascii_isdigit(name[i + 1])) key += '.';
+  }
+  return key.starts_with("rack") ? key.erase(1, 3) : key;
 }
 
 }  // namespace
@@ -47,6 +64,25 @@ bool may_be_one_rack(std::string_view one, std::string_view other) {
   if (rest != other_rest) return false;
   return rest.empty() ? word == other_word
                       : word.starts_with(other_word) || other_word.starts_with(word);
+}
+
+std::string why_rack_is_split(const Records& records, const proto::DrainRecord& drain) {
+  std::map<std::string, std::string> named;
+  for (const std::string& place : drain.places()) {
+    if (records.racks().contains(place)) named[rack_key(place)] = place;
+  }
+  for (const auto& [rack, hosts] : records.racks()) {
+    const auto same = named.find(rack_key(rack));
+    if (same == named.end()) continue;
+    for (const std::string& host : hosts) {
+      if (records.covers(drain, host)) continue;
+      return fmt::format(
+          "{0} is in {1}, which is another spelling of {2}; issue their hosts' certificates with "
+          "one --rack, or run `gangway drain {2} {1}`",
+          host, rack, same->second);
+    }
+  }
+  return "";
 }
 
 bool is_known_place(const Records& records, const std::string& rack) {
@@ -66,6 +102,10 @@ bool is_control_host_in(const Records& records, const Names& racks, const Names&
   };
   return racks.contains(control.rack()) || std::ranges::any_of(racks, may_be_meant) ||
          std::ranges::any_of(hosts, [&](const std::string& host) {
+           if (records.ledger.hosts.find(host) == nullptr) {  // it has been forgotten
+             return host == name ||
+                    (!control.address().starts_with("127.") && has_housemate(control, host));
+           }
            const proto::HostRecord& record = *records.ledger.hosts.find(host);
            const std::string& own = record.address();
            return host == name || shares_a_kernel(control, record) ||

@@ -7,6 +7,9 @@ namespace gangway::control {
 // Whether they are alike in plain spelling, but for a first word that is cut short: "rack 1",
 // "r01".
 bool may_be_one_rack(std::string_view one, std::string_view other);
+// Names a host that the drain leaves out, although its rack is one of the drain's in another
+// spelling. Empty if there is none.
+std::string why_rack_is_split(const Records& records, const proto::DrainRecord& drain);
 
 // A control host's `rack`, if the rack in which it stands has no host for guests.
 inline constexpr char kOutside[] = "outside";

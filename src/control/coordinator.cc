@@ -77,13 +77,19 @@ Task<> stand_by(net::Network& network, Records& records, ledger::Election& elect
 }
 
 // After a reboot, either daemon of a machine may be the first to return. So a host stays listed
-// until it is seen in a boot that is not this one.
+// until it is seen in a boot that is not this one. One that is forgotten stays while it is
+// cordoned, since its machine may have been called safe to switch off.
 void note_housemates(const ledger::Ledger& ledger, const std::string& boot_id,
                      proto::ControlSettings& own) {
   std::map<std::string, std::string> before;
   for (const auto& mate : own.housemates()) before[mate.host()] = mate.boot_id();
   own.set_boot_id(boot_id);
-  own.clear_housemates();
+  auto& mates = *own.mutable_housemates();
+  const auto goes = [&](const proto::ControlSettings::Housemate& mate) {
+    return ledger.hosts.find(mate.host()) != nullptr ||
+           !value_at(ledger.places.all(), mate.host()).record.cordoned();
+  };
+  mates.erase(std::remove_if(mates.begin(), mates.end(), goes), mates.end());
   for (const auto& [host, stored] : ledger.hosts.all()) {
     const std::string& boot = stored.record.boot_id();
     if (boot.empty() || (boot != boot_id && boot != value_at(before, host))) continue;

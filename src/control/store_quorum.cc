@@ -55,10 +55,11 @@ StoreQuorum::Places StoreQuorum::leaving() const {
     }
   }
   // A rack keeps its cordon and its control hosts when its last host for guests is forgotten.
+  // So does the machine of a host that is forgotten.
   for (const auto& [name, place] : records_.ledger.places.all()) {
-    if (place.record.cordoned() && records_.hosts_at(name).empty() &&
-        !daemons_in({.racks = {name}}).empty())
-      places.racks.insert(name);
+    if (!place.record.cordoned() || !records_.hosts_at(name).empty()) continue;
+    if (!daemons_in({.racks = {name}}).empty()) places.racks.insert(name);
+    places.hosts.insert(name);
   }
   return places;
 }

@@ -84,6 +84,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     rolled = {"racks": ["r01"], "runner": "7"}
     assert call("POST /v1/roll-plans", rolled)["moves"] == 0
     roll = call("POST /v1/rolls", rolled)["id"]
+    assert call("GET /v1/rolls/{id}", id=roll)["request"]["await_reboot"]
     call("POST /v1/rolls/{id}/advance", {"runner": "8"}, id=roll, status=409)
     wait_for(lambda: call("POST /v1/rolls/{id}/advance", {"runner": "7"}, id=roll)["run_now"])
     call("POST /v1/rolls/{id}/cancel", id=roll)

@@ -66,7 +66,7 @@ def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
         start(lab, fleet, name, autostart=True)
         lab.gangway("vm", "move", name, "--to", rack, "--max-pause", "60s")
     cycle = f"{note(lab, 'ran')} && {power(lab, 'strike')} && {power(lab, 'undo')}"
-    words = [*RACKS, "--run", cycle, "--check", note(lab, "checked"), "--reboots"]
+    words = [*RACKS, "--run", cycle, "--check", note(lab, "checked")]
 
     report = lab.folder / "roll.json"
     assert "no rack r09" in roll(lab, "r09", *words, "--report", report, status=2)
@@ -82,7 +82,17 @@ def test_one_command_rolls_all_racks_in_the_fewest_moves(lab):
     assert json.loads(report.read_text())["moves"]["committed"] == 4
 
     homes = fleet.running()
-    words = [*RACKS, "--run", "echo not JSON", "--return", "--at-once", "2", "--max-pause", "60s"]
+    words = [
+        *RACKS,
+        "--reboots=false",
+        "--run",
+        "echo not JSON",
+        "--return",
+        "--at-once",
+        "2",
+        "--max-pause",
+        "60s",
+    ]
     assert ask(lab, "roll", *words)["moves"]["committed"] == 6
     for name in names:
         assert fleet.wait_until_at_rest(name, Copy("running", True, True)) == homes[name]
@@ -96,9 +106,11 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
     managed = fleet.start(SOURCE, "managed", more=NOVA)
     fleet.wait_until_listed({"web": SOURCE, "managed": SOURCE})
 
-    def attempt(run, check="true", *more, status):
+    def attempt(run, check="true", *more, status, reboots="--reboots=false"):
         run = f"{note(lab, 'ran')} && {run}"
-        return roll(lab, "r01", "r02", "--run", run, "--check", check, *more, status=status)
+        return roll(
+            lab, "r01", "r02", "--run", run, "--check", check, reboots, *more, status=status
+        )
 
     assert f"managed on {SOURCE}" in attempt("true", status=3)
     assert noted(lab, "ran") == []
@@ -110,7 +122,9 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
     assert "its check has failed" in attempt("true", "false", status=1)
     assert ask(lab, "rack", "list")[0]["cordoned"] and noted(lab, "ran") == ["r01", "r01"]
     attempt("false", status=1)
-    text = attempt("false", "true", "--ran", "r02", "--reboots", "--host-timeout", "1s", status=1)
+    text = attempt(
+        "false", "true", "--ran", "r02", "--host-timeout", "1s", status=1, reboots="--reboots"
+    )
     assert "has not rebooted" in text
     assert "has not rebooted" in attempt("false", "true", "--host-timeout", "1s", status=1)
     attempt("false", "true", "--no-reboot", "r02", status=0)
@@ -121,7 +135,7 @@ def test_a_roll_stops_at_each_failure_and_goes_on_from_there(lab):
 def test_a_repeated_roll_keeps_to_its_window(lab):
     fleet = Fleet(lab, hosts=(2, 2))
     start(lab, fleet, "web")
-    words = ["r01", "--run", note(lab, "ran")]
+    words = ["r01", "--run", note(lab, "ran"), "--reboots=false"]
     with held_in_its_drain(lab, *words) as (client, _):
         client.kill()
     assert "the window has ended" in roll(lab, *words, "--until", "1ms", status=1)
@@ -137,7 +151,7 @@ def test_a_repeated_roll_keeps_to_its_window(lab):
 
 def test_an_open_roll_refuses_a_cap_that_it_does_not_keep_and_an_early_uncordon(lab):
     start(lab, Fleet(lab), "web")
-    words = ["r01", "--run", "true", "--reboots"]
+    words = ["r01", "--run", "true"]  # by default, a reboot is awaited
     with held_in_its_drain(lab, *words, "--cap", "400Mbps") as (_, release):
         lower = ["--cap", "200Mbps", "--host-timeout", "1s"]
         assert "at a cap of 400 Mbps" in roll(lab, *words, *lower, status=1)
@@ -161,12 +175,19 @@ def test_a_rack_is_held_until_every_process_of_its_command_has_ended(lab):
     )
     try:
         for rack, status in (("r01", 0), ("r02", 7)):
-            words = [rack, "--run", f"python3 {daemon}; exit {status}", "--host-timeout", "1s"]
+            words = [
+                rack,
+                "--reboots=false",
+                "--run",
+                f"python3 {daemon}; exit {status}",
+                "--host-timeout",
+                "1s",
+            ]
             assert "has left a process in the background" in roll(lab, *words, status=1)
             assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
     finally:
         go.touch()
-    assert "failed with status 7" in roll(lab, *words[:3], "--rerun", "r02", status=1)
+    assert "failed with status 7" in roll(lab, *words[:4], "--rerun", "r02", status=1)
     lab.gangway("uncordon", "r02")
 
 

@@ -110,7 +110,15 @@ def test_a_backup_from_a_roll_repeats_none_of_it(lab, step):
     start_probed(fleet, SOURCE, "db", autostart=True)
     breakpoints, folder = Breakpoints(lab.layout), lab.folder
     held = "echo ran >>{0}; until [ -e {0}.go ]; do sleep 0.1; done".format
-    words = ["roll", "r01", "--run", held(folder / "command"), "--check", held(folder / "check")]
+    words = [
+        "roll",
+        "r01",
+        "--reboots=false",
+        "--run",
+        held(folder / "command"),
+        "--check",
+        held(folder / "check"),
+    ]
     breakpoints.set("db", "stopping", None)
     roll = subprocess.Popen(
         [BIN / "gangway", "--config", lab.layout.client_config, *words, "--return"]

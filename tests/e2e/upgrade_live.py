@@ -265,15 +265,17 @@ def test_cordons_drains_and_open_rolls_go_on_after_the_upgrade(lab, old):
         assert f"may be switching {rack} off" in lab.gangway("uncordon", rack, status=1).stderr
 
     lab.gangway("uncordon", "r01", "r05", "--return", *pause)
-    lab.gangway(*roll("r02", "true"))
+    lab.gangway(*roll("r02", "true"), "--reboots=false")
     assert (
         "not rebooted"
-        in lab.gangway(*roll("r03", "false"), "--host-timeout", "1s", status=1).stdout
+        in lab.gangway(
+            *roll("r03", "false"), "--reboots=false", "--host-timeout", "1s", status=1
+        ).stdout
     )
     fleet.cut_power(homes["vm3"], confirm=False)
     lab.command("undo", "power-loss")
     lab.gangway(*roll("r03", "false"))
     assert "--ran r04" in lab.gangway(*roll("r04", "false"), status=1).stderr
-    lab.gangway(*roll("r04", "false"), "--ran", "r04")
+    lab.gangway(*roll("r04", "false"), "--ran", "r04", "--reboots=false")
     assert fleet.running() == homes
     assert not any(rack["cordoned"] for rack in ask("rack", "list"))

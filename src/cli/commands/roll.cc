@@ -20,10 +20,7 @@ struct Options : DrainOptions {
   // moves: 24 against 15 for four racks. Turn it on if guests are placed with care. See
   // journal/roll.md.
   bool brings_back = false;
-  // This keeps a command that only orders reboots from ending before they begin. It is off because
-  // a command that reboots nothing would then stop the roll. Turn it on if every host is to reboot.
-  // See journal/roll.md.
-  bool reboots = false;
+  bool reboots = true;  // nothing else shows a reboot that waits in another service
   std::optional<std::string> stage_cap;
   // This saves the disks' room, and the bytes of pages that change before their drain. It is off
   // because each drain then takes its whole time. Turn it on if your command is over in seconds.
@@ -102,6 +99,11 @@ void check_window_is_new(Client& client, const api::RollRequest& request,
 void start(Invocation& invocation, Options options) {
   const api::RollRequest request = roll_request_for(options);
   const ReportFile report(options.report);
+  if (options.reboots && !invocation.json) {
+    invocation.show({},
+                    "A rack reopens only once its hosts have rebooted. If your command reboots "
+                    "none, add --reboots=false.");
+  }
   if (options.dry_run) return dry_run(invocation, request, report);
   if (options.until) check_window_is_new(invocation.client(), request, *options.until);
   auto roll = invocation.client().call<Roll>("POST /v1/rolls", request);
@@ -163,7 +165,9 @@ void add_start_options(CLI::App* command, Options& options) {
             "Start no rack that would end later, such as 06:00 or 1h30m");
   command->add_flag("--return", options.brings_back,
                     "Bring each rack's guests back to their hosts");
-  command->add_flag("--reboots", options.reboots, "Count a host as back only once it has rebooted");
+  command->add_flag("--reboots", options.reboots,
+                    "Count a host as back only once it has rebooted (the default). Give "
+                    "--reboots=false if your command reboots no host");
   add_value(command, "--no-reboot", "PLACE", options.no_reboot,
             "This rack or host is not to go down, so await no reboot of it")
       ->allow_extra_args(false);

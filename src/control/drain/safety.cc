@@ -1,5 +1,6 @@
 #include "control/drain/safety.h"
 
+#include "control/control_host_place.h"
 #include "control/controllers/domain_troubles.h"
 #include "control/drain/emptied_hosts.h"
 #include "control/requests/accepted_store.h"
@@ -118,6 +119,7 @@ Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::Dr
 std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
                          const SafetyEvidence& evidence, const Names& stopping) {
   std::string reason = why_not_emptied(cluster.records, drain, stopping);
+  if (reason.empty()) reason = why_rack_is_split(cluster.records, drain);
   if (reason.empty()) reason = why_a_domain_is_left(cluster, drain);
   if (const std::string what = awaited_of_nova(cluster, drain); reason.empty() && !what.empty())
     reason = "it waits for " + what;

@@ -9,6 +9,7 @@
 #include "control/requests/forget_host.h"
 #include "control/requests/guest_state.h"
 #include "control/reserves.h"
+#include "control/roll/hosts_back.h"
 
 namespace gangway::control {
 namespace {
@@ -124,6 +125,7 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
   const Uncordon uncordon(records_, places, {.holder = actor, .is_forced = request.force()});
   const auto lifting = request.cordoned() ? nullptr : coordinator_.reconciler()->lifting;
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  if (!request.cordoned()) co_await ask_unheard_hosts_again(reconciler->cluster, places);
   const auto permit = co_await reconciler->await_turn();
   api::CordonResult result;
   if (request.cordoned()) {

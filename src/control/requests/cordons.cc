@@ -74,6 +74,21 @@ void stage_cordon_for_roll(const Records& records, etcd::Transaction& to, const 
   stage_place(records, to, rack, ledger::take_cordon(record, ledger::kRoll, revision));
 }
 
+void stage_cordons_for_repeat(const Records& records, etcd::Transaction& to, const api::Roll& roll,
+                              const std::string& former, const Names& relied_on) {
+  const int64_t revision = records.ledger.cache.revision();
+  for (const api::Roll::Rack& rack : roll.racks()) {
+    const proto::PlaceRecord& place = records.place(rack.name());
+    if (!has_rolls_cordon(records, rack.name())) {
+      if (ledger::awaits_hosts(rack)) stage_cordon(records, to, rack.name(), ledger::kRoll);
+    } else if (relied_on.contains(rack.name())) {
+      stage_place(
+          records, to, rack.name(),
+          ledger::take_cordon(ledger::retake_cordon_for_roll(place, revision), former, revision));
+    }
+  }
+}
+
 Uncordon::Uncordon(const Records& records, const Names& places, ledger::Release release)
     : records_(records), release_(std::move(release)) {
   for (const std::string& place : places) takings_[place] = records.place(place).takings();

@@ -13,6 +13,10 @@ void stage_cordon(const Records& records, etcd::Transaction& to, const std::stri
 // For a new roll of this administrator's. Another's cancelled roll leaves its cordon to its owner.
 void stage_cordon_for_roll(const Records& records, etcd::Transaction& to, const std::string& rack,
                            const std::string& started_by);
+// For a roll that goes on. Its cordons of the racks in `relied_on` are left to `former` too. It
+// cordons a rack again that it is yet to check, since only a cordoned rack can be held.
+void stage_cordons_for_repeat(const Records& records, etcd::Transaction& to, const api::Roll& roll,
+                              const std::string& former, const Names& relied_on);
 
 // The store's revision as the cordon ended under which this drain emptied the place, if that is
 // stored.

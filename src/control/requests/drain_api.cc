@@ -10,6 +10,7 @@
 #include "control/requests/drain_request.h"
 #include "control/requests/route_checks.h"
 #include "control/reserves.h"
+#include "control/roll/hosts_back.h"
 #include "control/staging/record.h"
 #include "ledger/server/disputes.h"
 
@@ -166,6 +167,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
     co_await term.until([&] { return reconciler->has_taken_up(id); }, 1s);
     co_return co_await confirmed_progress(id);
   }
+  co_await ask_unheard_hosts_again(reconciler->cluster, homes);
   api::Cordon give_up;
   give_up.set_cordoned(false);
   for (const auto& [place, after] : own_cordons.check()) {
@@ -173,6 +175,7 @@ Task<api::Drain> DrainApi::start_drain_for(api::DrainRequest request, std::strin
       *give_up.mutable_places() = request.return_to();
   }
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  check_racks_are_whole(records_, drain);
   resolve_deadline(request);
   // A return that others' cordons hold up still gives up its own, or each would wait for the other.
   if (!give_up.places().empty()) co_await ClusterApi(coordinator_).cordon(give_up, holder);
@@ -276,6 +279,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request, std::string_view
   const Names homes(request.return_to().begin(), request.return_to().end());
   Uncordon(records_, homes, {.holder = std::string(holder), .must_open = true}).check();
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  check_racks_are_whole(records_, drain);
   check_missing_guests_have_gone(cluster, drain);
   const Time asked = now();
   co_await check_guests_in_place_run(cluster, drain);

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/control_host_place.h"
 #include "control/requests/route_request.h"
 #include "control/reserves.h"
 #include "ledger/rules/proofs.h"
@@ -153,6 +154,11 @@ void resolve_deadline(api::DrainRequest& request) {
 void check_rack(const Records& records, const std::string& rack) {
   if (!records.hosts_in(rack).empty()) return;
   throw Error(Error::kNotFound, "there is no rack {}; `gangway rack list` lists them", rack);
+}
+
+void check_racks_are_whole(const Records& records, const proto::DrainRecord& drain) {
+  if (const std::string why = why_rack_is_split(records, drain); !why.empty())
+    throw Error(Error::kConflict, "{}", why);
 }
 
 void check_place(const Records& records, const std::string& place) {

@@ -20,6 +20,7 @@ void check_cpu(double cores);
 void check_max_pause(uint64_t microseconds);
 void check_rack(const Records& records, const std::string& rack);
 void check_place(const Records& records, const std::string& place);
+void check_racks_are_whole(const Records& records, const proto::DrainRecord& drain);
 
 // The same as draft_drain(), for one move of a trial.
 proto::DrainRecord draft_trial(const Records& records, const Settings& settings,

@@ -29,7 +29,12 @@ api::RollRequest checked(const ClusterView& cluster, api::RollRequest request) {
   });
   Names seen;
   for (const std::string& rack : request.racks()) {
-    if (!goes_on) check_rack(cluster.records, rack);
+    if (!goes_on) {
+      check_rack(cluster.records, rack);
+      proto::DrainRecord alone;
+      alone.add_places(rack);
+      check_racks_are_whole(cluster.records, alone);
+    }
     if (!seen.insert(rack).second) throw Error(Error::kInvalid, "{} is named twice", rack);
     if (has(request.ran(), rack) && has(request.rerun(), rack))
       throw Error(Error::kInvalid, "{} cannot have both --ran and --rerun", rack);
@@ -120,13 +125,16 @@ Task<std::map<std::string, std::string>> needed_by_store(ClusterView& cluster,
 }
 
 // Its runner comes with Roller::take_over().
-Roll new_roll(const api::RollRequest& request, const std::string& actor) {
+Roll new_roll(const Records& records, const api::RollRequest& request, const std::string& actor) {
   Roll roll;
   roll.set_id(fmt::format("r-{:010x}", random_id() % (uint64_t{1} << 40)));
   *roll.mutable_request() = request;
   roll.mutable_request()->clear_runner();
   roll.set_started_by(actor);
-  roll.set_started_unix_ms(unix_ms());
+  int64_t started = unix_ms();  // it orders the rolls, even if a clock was set back
+  for (const auto& [id, stored] : records.rolls.all())
+    started = std::max(started, stored.record.started_unix_ms() + 1);
+  roll.set_started_unix_ms(started);
   for (const std::string& rack : request.racks()) roll.add_racks()->set_name(rack);
   return roll;
 }
@@ -134,7 +142,12 @@ Roll new_roll(const api::RollRequest& request, const std::string& actor) {
 void stage_removal_of_oldest(const Records& records, etcd::Transaction& transaction) {
   std::map<etcd::Revision, std::string> ended;
   for (const auto& [id, stored] : records.rolls.all()) {
-    if (!is_open(stored.record) && racks_going_down(records, stored.record).empty())
+    const Roll& roll = stored.record;
+    const auto has_cordon = [&](auto& rack) {
+      return roll_with_cordon(records, rack.name()) == &roll;
+    };
+    if (!is_open(roll) && racks_going_down(records, roll).empty() &&
+        std::ranges::none_of(roll.racks(), has_cordon))
       ended[stored.revision] = id;
   }
   if (ended.size() >= kEndedRollsKept)
@@ -207,7 +220,7 @@ Task<Roll> RollApi::start(api::RollRequest request, std::string actor) {
         id = same->id();
         return {};
       }
-      const Roll roll = new_roll(request, actor);
+      const Roll roll = new_roll(records_, request, actor);
       id = roll.id();
       records_.rolls.put(to, id, 0, roll);
       stage_removal_of_oldest(records_, to);

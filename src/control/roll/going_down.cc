@@ -21,10 +21,14 @@ Names unheard_hosts(const Records& records, const api::Roll& roll, const api::Ro
   return {hosts.begin(), hosts.end()};
 }
 
+bool may_be_going_down(const Records& records, const api::Roll& roll, const api::Roll::Rack& rack) {
+  return ledger::may_be_going_down(roll, rack, std::bind_front(boot_of, std::cref(records)));
+}
+
 Names racks_going_down(const Records& records, const api::Roll& roll) {
   Names racks;
   for (const api::Roll::Rack& rack : roll.racks()) {
-    if (ledger::may_be_going_down(roll, rack, std::bind_front(boot_of, std::cref(records))))
+    if (ledger::is_held(roll, rack, std::bind_front(boot_of, std::cref(records))))
       racks.insert(rack.name());
   }
   // Protocol 7 let such a rack be uncordoned once its roll was cancelled, which ended the doubt.
@@ -42,20 +46,32 @@ Names racks_going_down(const Records& records) {
   return racks;
 }
 
-std::string owner_of_rolls_cordon(const Records& records, const std::string& rack) {
-  if (!has(records.place(rack).holders(), ledger::kRoll)) return "";
+bool has_rolls_cordon(const Records& records, const std::string& rack) {
+  const proto::PlaceRecord& place = records.place(rack);
+  return place.cordoned() && (place.holders().empty() || has(place.holders(), ledger::kRoll));
+}
+
+// Only one open roll can have a rack, so rolls take it in the order of their starts.
+const api::Roll* roll_with_cordon(const Records& records, const std::string& rack) {
+  if (!has(records.place(rack).holders(), ledger::kRoll)) return nullptr;
   const auto is_out = [&](const api::Roll::Rack& each) {
     return each.name() == rack && each.step() != api::Roll::Rack::WAITING &&
            each.step() != api::Roll::Rack::DONE;
   };
-  std::string owner;
-  etcd::Revision latest = records.place(rack).cordoned_after();
+  const api::Roll* latest = nullptr;
   for (const auto& [id, stored] : records.rolls.all()) {
-    if (stored.revision < latest || std::ranges::none_of(stored.record.racks(), is_out)) continue;
-    latest = stored.revision;
-    owner = stored.record.started_by();
+    const api::Roll& roll = stored.record;
+    if (stored.revision < records.place(rack).cordoned_after() ||
+        std::ranges::none_of(roll.racks(), is_out))
+      continue;
+    if (latest == nullptr || roll.started_unix_ms() > latest->started_unix_ms()) latest = &roll;
   }
-  return owner;
+  return latest;
+}
+
+std::string owner_of_rolls_cordon(const Records& records, const std::string& rack) {
+  const api::Roll* roll = roll_with_cordon(records, rack);
+  return roll != nullptr ? roll->started_by() : "";
 }
 
 std::string why_going_down(const Records& records, const std::string& rack) {

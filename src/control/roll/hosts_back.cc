@@ -85,6 +85,33 @@ Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack) {
   co_return call;
 }
 
+Task<> ask_unheard_hosts_again(ClusterView& cluster, Names racks) {
+  const Records& records = cluster.records;
+  std::vector<std::pair<std::string, int>> held;  // a roll, and the index of its rack
+  for (const auto& [id, stored] : records.rolls.all()) {
+    const api::Roll& roll = stored.record;
+    for (int i = 0; i < roll.racks_size() && roll.state() != api::Roll::RUNNING; ++i) {
+      const std::string& name = roll.racks(i).name();
+      if (racks.contains(name) && !unheard_hosts(records, roll, roll.racks(i)).empty() &&
+          racks_going_down(records, roll).contains(name))
+        held.emplace_back(id, i);
+    }
+  }
+  for (const auto& each : held) {
+    const std::string& id = each.first;
+    if (records.rolls.find(id) == nullptr) continue;
+    const etcd::Revision revision = records.rolls.revision(id);
+    api::Roll roll = *records.rolls.find(id);
+    const std::string before = roll.SerializeAsString();
+    co_await note_shutdowns(cluster, *roll.mutable_racks(each.second));
+    if (roll.SerializeAsString() == before) continue;
+    co_await cluster.term.change([&](etcd::Transaction& to) -> std::optional<Event> {
+      if (records.rolls.revision(id) == revision) records.rolls.put(to, id, revision, roll);
+      return {};
+    });
+  }
+}
+
 Task<std::string> why_hosts_are_not_back(ClusterView& cluster, const api::Roll& roll,
                                          api::Roll::Rack& rack) {
   const Names in_old_boot = reboots_due(cluster.records, roll, rack);

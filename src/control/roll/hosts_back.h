@@ -15,6 +15,10 @@ void note_boots(const ClusterView& cluster, const api::Roll& roll, api::Roll::Ra
 // It also notes who has not answered.
 Task<RollCall> note_shutdowns(ClusterView& cluster, api::Roll::Rack& rack);
 
+// Repeats that for those of these racks that a stopped or cancelled roll holds for a silent host.
+// No client advances such a roll, so whoever needs the rack must ask.
+Task<> ask_unheard_hosts_again(ClusterView& cluster, Names racks);
+
 // Asks each of those hosts and its libvirt now, since one that has just lost power counts as live
 // for some seconds. It notes their shutdowns too. Returns an empty text if all are back.
 Task<std::string> why_hosts_are_not_back(ClusterView& cluster, const api::Roll& roll,

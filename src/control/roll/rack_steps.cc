@@ -25,8 +25,7 @@ void count_work(Roll::Rack& rack, int64_t until_unix_ms) {
 
 void count_interrupted_work(const Records& records, const Roll& roll, Roll::Rack& rack) {
   if (!is_at_work(rack)) return;
-  const bool goes_on =
-      rack.step() == Roll::Rack::BOOTING && racks_going_down(records, roll).contains(rack.name());
+  const bool goes_on = rack.step() == Roll::Rack::BOOTING && may_be_going_down(records, roll, rack);
   const int64_t timeout = rack.since_unix_ms() + 1e3 * roll.request().host_timeout_seconds();
   count_work(rack, goes_on ? std::min(unix_ms(), timeout) : roll.changed_unix_ms());
 }
@@ -43,6 +42,18 @@ void replace_request(Roll& roll, const api::RollRequest& request) {
   roll.set_until_unix_ms(request.until_seconds() > 0 ? unix_ms() + 1e3 * request.until_seconds()
                                                      : 0);
   if (request.until_unix_ms() != 0) roll.set_until_unix_ms(request.until_unix_ms());
+}
+
+api::DrainRequest drain_request_of(const Records& records, const Roll& roll) {
+  api::DrainRequest request = roll.request().drain();
+  if (request.reason().empty()) request.set_reason("roll " + roll.id());
+  for (const Roll::Rack& rack : roll.racks()) {
+    if (rack.step() == Roll::Rack::DONE && !roll.request().return_guests() &&
+        !records.hosts_in(rack.name()).empty()) {
+      request.add_prefer(rack.name());
+    }
+  }
+  return request;
 }
 
 void note_stayed(Roll::Rack& rack, const api::Drain& drain) {

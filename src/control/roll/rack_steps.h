@@ -17,6 +17,7 @@ void count_work(api::Roll::Rack& rack, int64_t until_unix_ms = unix_ms());
 void count_interrupted_work(const Records& records, const api::Roll& roll, api::Roll::Rack& rack);
 bool has_had_runner(const api::Roll& roll, uint64_t runner);
 void replace_request(api::Roll& roll, const api::RollRequest& request);  // and its window
+api::DrainRequest drain_request_of(const Records& records, const api::Roll& roll);  // with no place
 void note_stayed(api::Roll::Rack& rack, const api::Drain& drain);
 // The time of a plan's drain, and of its return if the roll makes one.
 double drain_seconds_of(const api::Roll& roll, const api::Plan& plan);

@@ -41,7 +41,14 @@ Task<> Roller::take_over(api::RollRequest request) {
                   name);
     }
   }
+  // The administrator who has had the roll so far may be going on by hand in these racks.
+  Names relied_on;
+  const std::string former = roll_.started_by();
+  roll_.set_started_by(actor_);
   for (Rack& rack : *roll_.mutable_racks()) {
+    if (former != actor_ && rack.step() >= Rack::DRAINED && rack.step() != Rack::DONE &&
+        !has(request.ran(), rack.name()))
+      relied_on.insert(rack.name());
     if (cluster_.records.open_drains().contains(rack.drain()))
       check_may_join(reconciler_->record_of(rack.drain()), request.drain());
     count_interrupted_work(cluster_.records, roll_, rack);
@@ -70,7 +77,10 @@ Task<> Roller::take_over(api::RollRequest request) {
   roll_.clear_stopped_because();
   const bool is_new = roll_.request().runner() == 0;
   replace_request(roll_, request);
-  co_await save(listed(request.racks()), is_new ? "" : "goes on");
+  const StageMore cordon = [&](etcd::Transaction& to) {
+    stage_cordons_for_repeat(cluster_.records, to, roll_, former, relied_on);
+  };
+  co_await save_with(listed(request.racks()), is_new ? "" : "goes on", cordon);
 }
 
 Task<> Roller::cancel(bool has_ended) {
@@ -95,23 +105,19 @@ Task<> Roller::advance(api::AdvanceRoll request) {
   if (!is_latest)
     throw Error(Error::kConflict, "another `gangway roll` has taken over roll {}", roll_.id());
   // A cancelled roll's commands run on, and hold their racks until they are known to have ended.
-  for (const auto& outcome : request.outcomes()) {
-    if (is_open(roll_) || outcome.step() == Rack::RUNNING) co_await note_outcome(outcome);
-  }
+  for (const auto& outcome : request.outcomes()) co_await note_outcome(outcome);
 
   const auto is_at = [&](const Rack& rack, Rack::Step step) {
     return roll_.state() == Roll::RUNNING && rack.step() == step;
   };
   for (Rack& rack : *roll_.mutable_racks()) {
     if (roll_.state() == Roll::RUNNING && rack.step() != Rack::DONE &&
-        !ledger::may_be_running(rack) && cluster_.records.hosts_in(rack.name()).empty() &&
-        !racks_going_down(cluster_.records, roll_).contains(rack.name()) &&
+        cluster_.records.hosts_in(rack.name()).empty() &&
+        !may_be_going_down(cluster_.records, roll_, rack) &&
         cluster_.ledger.hosts.unreadable().empty()) {
       co_await enter(rack, Rack::DONE, "is left out, since all its hosts have been forgotten");
     }
-    // A rack keeps its boots after the check if a host has fallen silent in it.
-    if (is_at(rack, Rack::BOOTING) || (is_at(rack, Rack::RETURNING) && !rack.boots().empty()))
-      co_await await_hosts(rack);
+    if (roll_.state() == Roll::RUNNING && ledger::awaits_hosts(rack)) co_await await_hosts(rack);
     if (is_at(rack, Rack::RETURNING) && rack.boots().empty()) co_await reopen(rack);
   }
   if (roll_.state() == Roll::RUNNING) co_await start_next_racks();
@@ -163,7 +169,8 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
   }
   if (const Names due = reboots_due(cluster_.records, roll_, rack); is_check && !due.empty())
     co_return co_await stop(rack, Roll::HOSTS, *due.begin() + " is about to go down");
-  if (is_check && unheard_hosts(cluster_.records, roll_, rack).empty()) rack.clear_boots();
+  if (is_check && !is_open(roll_))
+    co_return co_await stop(rack, Roll::CHECK, "the roll was cancelled, and its check has ended");
   co_await enter(rack, is_check ? Rack::RETURNING : Rack::BOOTING,
                  is_check ? "" : "its command has succeeded");
 }
@@ -171,7 +178,7 @@ Task<> Roller::note_outcome(api::AdvanceRoll::Outcome outcome) {
 // Racks start together, once all before them are done. One that started beside another's return
 // would take that rack's guests along. They are cordoned at once, or they would get each other's.
 Task<> Roller::start_next_racks() {
-  api::DrainRequest next = drain_request();
+  api::DrainRequest next = drain_request_of(cluster_.records, roll_);
   for (const Rack& rack : roll_.racks()) {
     if (rack.step() == Rack::DONE) continue;
     if (rack.step() != Rack::WAITING) co_return;
@@ -184,6 +191,8 @@ Task<> Roller::start_next_racks() {
   }
   Rack& first = rack_named(next.places(0));
   first.set_since_unix_ms(roll_.changed_unix_ms());
+  const Names names(next.places().begin(), next.places().end());
+  co_await ask_unheard_hosts_again(cluster_, names);
   for (const std::string& name : next.places()) {
     const std::string why = why_going_down(cluster_.records, name);
     if (!why.empty()) co_return co_await wait_or_stop(first, kPatience, Roll::REFUSED, why);
@@ -199,7 +208,6 @@ Task<> Roller::start_next_racks() {
   }
   if (const std::string why = co_await why_window_is_missed(next); !why.empty())
     co_return co_await stop(first, Roll::WINDOW, why);
-  const Names names(next.places().begin(), next.places().end());
   for (const std::string& name : names) set_step(rack_named(name), Rack::DRAINING);
   const StageMore cordon = [&](etcd::Transaction& to) {
     for (const std::string& name : names)
@@ -217,20 +225,8 @@ Task<std::string> Roller::why_window_is_missed(api::DrainRequest next) {
   co_return why_too_late(roll_, drains);
 }
 
-api::DrainRequest Roller::drain_request() const {
-  api::DrainRequest request = roll_.request().drain();
-  if (request.reason().empty()) request.set_reason("roll " + roll_.id());
-  for (const Rack& rack : roll_.racks()) {
-    if (rack.step() == Rack::DONE && !roll_.request().return_guests() &&
-        !cluster_.records.hosts_in(rack.name()).empty()) {
-      request.add_prefer(rack.name());
-    }
-  }
-  return request;
-}
-
 Task<> Roller::start_drain(Rack& rack) {
-  api::DrainRequest request = drain_request();
+  api::DrainRequest request = drain_request_of(cluster_.records, roll_);
   request.set_request_id(rack.request_id());
   *(rack.step() == Rack::DRAINING ? request.add_places() : request.add_return_to()) = rack.name();
   proto::DrainRecord emptied;
@@ -277,7 +273,11 @@ Task<bool> Roller::is_safe(Rack& rack) {
   api::WatchDrain request;
   request.set_id(rack.drain());
   const api::Drain drain = co_await DrainApi(coordinator_).watch_drain(request);
-  if (drain.safe_to_switch_off()) co_return true;
+  if (drain.safe_to_switch_off()) {
+    if (has_rolls_cordon(cluster_.records, rack.name())) co_return true;
+    co_await enter(rack, Rack::DRAINING);  // it is safe only while somebody else keeps it so
+    co_return false;
+  }
   const bool is_empty =
       why_not_emptied(cluster_.records, reconciler_->record_of(drain.id())).empty();
   co_await wait_or_stop(rack, is_empty ? kPatience : 0s, Roll::GUESTS,
@@ -305,7 +305,7 @@ Task<> Roller::await_hosts(Rack& rack) {
   const std::string why = co_await why_hosts_are_not_back(cluster_, roll_, rack);
   if (why.empty() && rack.step() == Rack::RETURNING) {
     rack.clear_boots();
-    co_return co_await enter(rack, Rack::RETURNING, "its hosts are back");
+    co_return co_await enter(rack, Rack::RETURNING);
   }
   if (rack.SerializeAsString() != before) co_await save("", "");
   if (why.empty()) co_return co_await enter(rack, Rack::CHECKING, "its hosts are back");

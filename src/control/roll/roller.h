@@ -34,7 +34,6 @@ class Roller {
   Task<> allow_command(Rack& rack);
   Task<bool> is_safe(Rack& rack);
 
-  api::DrainRequest drain_request() const;
   Rack& rack_named(const std::string& name);
   Task<> enter(Rack& rack, Rack::Step step, std::string text = "");
   Task<> wait_or_stop(Rack& rack, Duration patience, api::Roll::Cause cause, std::string reason);

@@ -21,16 +21,14 @@ void set_holders(proto::PlaceRecord& place, const std::set<std::string>& holders
   place.set_cordoned(!holders.empty());
 }
 
-std::set<std::string> in_old_boot(const api::Roll& roll, const api::Roll::Rack& rack,
-                                  const BootOf& boot_of,
-                                  const std::function<bool(const api::Roll::Boot&)>& is_meant) {
+std::set<std::string> awaited_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
+                                    const std::function<bool(const api::Roll::Boot&)>& is_meant) {
   const auto is_exempt = [&](const std::string& place) {
     return std::ranges::count(roll.request().no_reboot(), place) > 0;
   };
   std::set<std::string> hosts;
   for (const api::Roll::Boot& boot : rack.boots()) {
-    if (is_meant(boot) && boot_of(boot.host()) == boot.id() && !is_exempt(rack.name()) &&
-        !is_exempt(boot.host()))
+    if (is_meant(boot) && !is_exempt(rack.name()) && !is_exempt(boot.host()))
       hosts.insert(boot.host());
   }
   return hosts;
@@ -89,12 +87,17 @@ std::string describe_holders(const std::string& name, const proto::PlaceRecord& 
 
 std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
                                   const BootOf& boot_of) {
-  return in_old_boot(roll, rack, boot_of, std::bind_front(must_end, std::cref(roll)));
+  return awaited_hosts(roll, rack, [&](const api::Roll::Boot& boot) {
+    return must_end(roll, boot) && boot_of(boot.host()) == boot.id();
+  });
 }
 
 std::set<std::string> unheard_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
                                     const BootOf& boot_of) {
-  return in_old_boot(roll, rack, boot_of, &api::Roll::Boot::is_silent);
+  return awaited_hosts(roll, rack, [&](const api::Roll::Boot& boot) {
+    const bool is_forgotten = !boot.id().empty() && boot_of(boot.host()).empty();
+    return boot.is_silent() && !is_forgotten;
+  });
 }
 
 }  // namespace gangway::ledger

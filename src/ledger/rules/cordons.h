@@ -15,8 +15,8 @@
 
 namespace gangway::ledger {
 
-// The holder for all rolls. Nobody lifts their cordon while may_be_going_down() is true. At other
-// times, the administrator who has started the roll may.
+// The holder for all rolls. Nobody lifts their cordon while is_held() is true. At other times,
+// the administrator who has started the roll may.
 inline constexpr char kRoll[] = "(a roll)";
 // The holder of a cordon that was stored without any. Each administrator counts as this one.
 inline constexpr char kUnnamed[] = "(an administrator)";
@@ -55,8 +55,8 @@ using BootOf = std::function<std::string(const std::string&)>;  // a host's regi
 // not matter how that command has ended, or what the roll has done since.
 std::set<std::string> reboots_due(const api::Roll& roll, const api::Roll::Rack& rack,
                                   const BootOf& boot_of);
-// The hosts that could not be asked whether the command has ordered their shutdown, and that have
-// yet to show a new boot.
+// The hosts that could not be asked whether they are to go down. A new boot does not answer that,
+// since a second reboot may follow.
 std::set<std::string> unheard_hosts(const api::Roll& roll, const api::Roll::Rack& rack,
                                     const BootOf& boot_of);
 // Whether the command may be running, or a reboot may be due. Neither ends with the roll.
@@ -64,6 +64,18 @@ inline bool may_be_going_down(const api::Roll& roll, const api::Roll::Rack& rack
                               const BootOf& boot_of) {
   return may_be_running(rack) || !reboots_due(roll, rack, boot_of).empty() ||
          !unheard_hosts(roll, rack, boot_of).empty();
+}
+// A roll waits for a rack's hosts before its check, and again after it.
+inline bool awaits_hosts(const api::Roll::Rack& rack) {
+  return rack.step() == api::Roll::Rack::BOOTING ||
+         (rack.step() == api::Roll::Rack::RETURNING && !rack.boots().empty());
+}
+// Whether nobody may uncordon the rack. A shutdown may be ordered until its check has ended, and
+// only then are its hosts asked for the last time.
+inline bool is_held(const api::Roll& roll, const api::Roll::Rack& rack, const BootOf& boot_of) {
+  const bool is_busy = rack.step() == api::Roll::Rack::CHECKING ||
+                       (awaits_hosts(rack) && roll.state() == api::Roll::RUNNING);
+  return (is_busy && rack.failure().empty()) || may_be_going_down(roll, rack, boot_of);
 }
 
 }  // namespace gangway::ledger

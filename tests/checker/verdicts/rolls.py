@@ -44,6 +44,7 @@ class Rolls(ThreeRacks):
         for step in ("run", "check"):
             words += [f"--{step}", COMMAND.format(folder=folder, step=step)]
         words += LIMITS[2:] if "--cap" in options else LIMITS
+        words += [] if "--reboots" in options else ["--reboots=false"]
         args = dict(roll=token, racks=racks, started=clients.append, patience=600)
         client = thread(lambda: calls.append(self.cli("roll", *words, **args)))
         while client.is_alive():

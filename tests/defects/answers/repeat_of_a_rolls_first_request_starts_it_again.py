@@ -19,7 +19,15 @@ from ops import WITH_TRIGGER, judge
 def case():
     with lab_up(scenario(vms(count=1), hosts=(1, 2))) as lab:
         log = lab.folder / "runs"
-        roll = "roll", "r01", "--run", f"echo $GANGWAY_RACK >> {log}", "--max-pause", "60s"
+        roll = (
+            "roll",
+            "r01",
+            "--reboots=false",
+            "--run",
+            f"echo $GANGWAY_RACK >> {log}",
+            "--max-pause",
+            "60s",
+        )
 
         def has_started():
             rolls = ask(lab, "rolls", "list")

@@ -13,7 +13,13 @@ RACKS = ["r01", "r02", "r03"]
 def case():
     with lab_up(scenario(vms(count=1, memory="1MiB", rack="r04"), hosts=(1, 1, 1, 2))) as lab:
         (log := lab.folder / "patched").touch()
-        options = ["--run", f"echo $GANGWAY_RACK >> {log}", "--no-reboot", "r01-h01"]
+        options = [
+            "--reboots=false",
+            "--run",
+            f"echo $GANGWAY_RACK >> {log}",
+            "--no-reboot",
+            "r01-h01",
+        ]
         status, said = attempt(lab, "roll", *(options + RACKS if WITH_TRIGGER else RACKS + options))
         print(said)
         patched = log.read_text().split()

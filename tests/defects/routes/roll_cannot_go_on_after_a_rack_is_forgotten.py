@@ -14,7 +14,7 @@ def case(lab):
     gone = [SOURCE] if CONTROL else [SOURCE, "r01-h02"]
     off = f"{BIN}/gangway-lab strike --dir {lab.layout.root} power-loss {SOURCE if CONTROL else 'r01'} --no-confirm"
     work = f"touch {lab.folder}/$GANGWAY_RACK; [ $GANGWAY_RACK != r01 ] || ({off}; sleep 6)"
-    roll = ["roll", "r01", "r02", "--run", work, "--host-timeout", "5s"]
+    roll = ["roll", "r01", "r02", "--reboots=false", "--run", work, "--host-timeout", "5s"]
     assert attempt(lab, *roll)[0] == 1
     for host in gone:
         lab.gangway("host", "confirm-off", host, "--stays-off")

@@ -20,7 +20,7 @@ def case(lab):
     watch(lab, "web")
     fleet.start(SOURCE, "web")
     fleet.wait_until_listed({"web": SOURCE})
-    roll = ["roll", "r01", "r02", "--run", "true", *PAUSE]
+    roll = ["roll", "r01", "r02", "--reboots=false", "--run", "true", *PAUSE]
     with held(lab, "web", "paused") as reached:
         first = spawn(lab, *roll)
         reached()

@@ -15,9 +15,18 @@ def case(rig):
     run = (
         f"[ $GANGWAY_RACK != r01 ] || {{ touch {gate}; while [ -e {gate} ]; do sleep 0.1; done; }}"
     )
-    words = ["roll", "r01", "r02", "--run", run, "--cap", "40Mbps", "--max-pause", "30s"] + [
-        "--return"
-    ] * IS_CONTROL
+    words = [
+        "roll",
+        "r01",
+        "r02",
+        "--reboots=false",
+        "--run",
+        run,
+        "--cap",
+        "40Mbps",
+        "--max-pause",
+        "30s",
+    ] + ["--return"] * IS_CONTROL
     roll = rig.thread(lambda: calls.append(rig.cli("roll", *words, patience=150)))
     need(rig.soon(60, gate.exists), "the first command did not run")
     stagings = rig.soon(20, lambda: rig.status()["open_stagings"])

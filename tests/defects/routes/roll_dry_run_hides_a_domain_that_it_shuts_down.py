@@ -11,7 +11,7 @@ def case():
         fleet.must("vm", "label", "builder", "--group", "spare")
         if WITH_TRIGGER:
             fleet.must("group", "set", "spare", "--shut-down")
-        roll = ["roll", "r01", "r02", "--run", "true", *PAUSE]
+        roll = ["roll", "r01", "r02", "--reboots=false", "--run", "true", *PAUSE]
         status, text = fleet.run(*roll, "--dry-run")
         in_json = "builder" in str(fleet.ask(*roll, "--dry-run"))
         if "builder" in text and in_json:

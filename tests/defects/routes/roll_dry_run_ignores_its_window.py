@@ -10,7 +10,17 @@ from ops import WITH_TRIGGER, judge
 
 def case():
     with lab_up(scenario(vms(count=2), hosts=(2, 2))) as lab:
-        roll = ["roll", "r01", "--run", "true", "--cap", "10Mbps", "--max-pause", "60s"]
+        roll = [
+            "roll",
+            "r01",
+            "--reboots=false",
+            "--run",
+            "true",
+            "--cap",
+            "10Mbps",
+            "--max-pause",
+            "60s",
+        ]
         roll += ["--until", "1s" if WITH_TRIGGER else "1h"]
         planned, plan = attempt(lab, *roll, "--dry-run")
         status, said = attempt(lab, *roll)

@@ -16,7 +16,7 @@ def case():
             shutil.copy(image, image.with_suffix(".new")).rename(image)
         status, text = fleet.run("drain", "r02", "--dry-run", *PAUSE)
         assert status == 3 and "stuck" in text, "a drain's dry run should refuse it"
-        roll = ["roll", "r01", "r02", "--run", "true", *PAUSE]
+        roll = ["roll", "r01", "r02", "--reboots=false", "--run", "true", *PAUSE]
         status, text = fleet.run(*roll, "--dry-run")
         if status == 3 and "stuck" in text:
             return False, "the roll's dry run names it too"

@@ -12,7 +12,17 @@ def case():
         )
         fleet.must("vm", "label", "db-1", "db-2", "--group", "db")
         fleet.must("group", "set", "db", "--separate-racks")
-        roll = ["roll", "r01", "r02", "--at-once", "2", "--run", "sleep 5", *PAUSE]
+        roll = [
+            "roll",
+            "r01",
+            "r02",
+            "--at-once",
+            "2",
+            "--reboots=false",
+            "--run",
+            "sleep 5",
+            *PAUSE,
+        ]
         foretold, _ = fleet.run(*roll, "--dry-run")
         real, _ = fleet.run(*roll)
         return (

@@ -17,12 +17,20 @@ def case():
         work = f"touch {fleet.lab.folder}/$GANGWAY_RACK; sleep {COMMAND}"
         roll = ["roll", "r01", "r02", *PAUSE]
         first = (
-            ["--run", work + "; exit 255"] if WITH_TRIGGER else ["--run", work, "--check", "false"]
+            ["--reboots=false", "--run", work + "; exit 255"]
+            if WITH_TRIGGER
+            else ["--reboots=false", "--run", work, "--check", "false"]
         )
         assert fleet.run(*roll, *first)[0] == 1
         began = time.monotonic()
         status, _ = fleet.run(
-            *roll, "--run", work, "--until", f"{WINDOW}s", *["--ran", "r01"] * WITH_TRIGGER
+            *roll,
+            "--reboots=false",
+            "--run",
+            work,
+            "--until",
+            f"{WINDOW}s",
+            *["--ran", "r01"] * WITH_TRIGGER,
         )
         if (fleet.lab.folder / "r02").exists():
             late = time.monotonic() - began - WINDOW

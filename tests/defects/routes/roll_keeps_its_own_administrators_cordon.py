@@ -23,7 +23,9 @@ def case():
     with lab_up(scenario(vms(count=1, memory="1MiB"), hosts=(2, 2))) as lab:
         if WITH_TRIGGER:
             lab.gangway("drain", "r01", "--to", "r02", *PAUSE)
-        status, said = attempt(lab, "roll", "r01", "r02", "--run", "true", *PAUSE)
+        status, said = attempt(
+            lab, "roll", "r01", "r02", "--reboots=false", "--run", "true", *PAUSE
+        )
         print(said)
         cordoned = [rack["name"] for rack in ask(lab, "rack", "list") if rack["cordoned"]]
         has_changed = status != 0 or bool(cordoned)

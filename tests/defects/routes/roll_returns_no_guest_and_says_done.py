@@ -15,10 +15,14 @@ def case():
         homes = fleet.active()
         roll = ["roll", *RACKS, "--at-once", "4", "--return", *PAUSE]
         for _ in range(5 if WITH_TRIGGER else 1):  # with --at-once 10, two failures do
-            status, text = fleet.run(*roll, "--run", "sleep 3; false", quiet=True)
+            status, text = fleet.run(
+                *roll, "--reboots=false", "--run", "sleep 3; false", quiet=True
+            )
             assert status == 1 and "its command has failed" in text, text
         go = fleet.lab.folder / "go"
-        client = fleet.spawn(*roll, "--run", f"until [ -e {go} ]; do sleep 0.1; done")
+        client = fleet.spawn(
+            *roll, "--reboots=false", "--run", f"until [ -e {go} ]; do sleep 0.1; done"
+        )
         steps = lambda: {rack["step"] for rack in fleet.ask("rolls", "list")[0]["racks"]}
         assert within(
             60, lambda: steps() == {"RUNNING"} and client.said().count("running the") == 4

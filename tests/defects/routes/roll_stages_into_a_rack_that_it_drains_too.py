@@ -17,7 +17,7 @@ def case():
         client = shlex.join(map(str, [BIN / "gangway", "--config", lab.layout.client_config]))
         work = f"sleep 2; while {client} drains list | grep -q 'staging.*running'; do sleep 1; done"
         options = ["--at-once", 2 if WITH_TRIGGER else 1, "--return", "--max-pause", "60s"]
-        lab.gangway("roll", "r01", "r02", "r03", "r04", "--run", work, *options)
+        lab.gangway("roll", "r01", "r02", "r03", "r04", "--reboots=false", "--run", work, *options)
         sent = {
             drain["places"][0]: (drain["staged"]["pages"]["crossed"], drain["pages"]["crossed"])
             for drain in ask(lab, "drains", "list")

@@ -15,7 +15,9 @@ def case():
             lab.command("strike", "pause", host)
         end = int(time.time()) + 12
         typed = time.strftime("%H:%M:%S", time.localtime(end))
-        client = fleet.spawn("roll", "r01", "--run", f"touch {ran}", "--until", typed, *PAUSE)
+        client = fleet.spawn(
+            "roll", "r01", "--reboots=false", "--run", f"touch {ran}", "--until", typed, *PAUSE
+        )
         if WITH_TRIGGER:
             wait_for(lambda: time.time() > end + 1)
             lab.command("undo", "pause")

@@ -24,7 +24,7 @@ def case():
 
         alice, bob = administrator("alice"), administrator("bob")
         for each in alice, bob if WITH_TRIGGER else alice:
-            assert each("roll", "r01", "--run", "false", *PAUSE) != 0
+            assert each("roll", "r01", "--reboots=false", "--run", "false", *PAUSE) != 0
             each("rolls", "cancel", ask(lab, "rolls", "list")[-1]["id"], "--ended")
         assert [roll["state"] for roll in ask(lab, "rolls", "list")] == ["CANCELLED"] * 2
         statuses = [each("uncordon", "r01") for each in (alice, bob, alice, bob)]

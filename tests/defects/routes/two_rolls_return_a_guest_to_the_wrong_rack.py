@@ -10,7 +10,7 @@ def case():
         folder = fleet.lab.folder
         fleet.populate(db="r01-h01")
         held = f"cd {folder}; touch $GANGWAY_RACK.ran; until [ -e $GANGWAY_RACK.go ]; do sleep 0.1; done"
-        roll = ["--run", held, "--return", *PAUSE]
+        roll = ["--reboots=false", "--run", held, "--return", *PAUSE]
         first = fleet.spawn("roll", "r01", *roll)
         wait_for((folder / "r01.ran").exists)
         other = fleet.active()["db"][:3]

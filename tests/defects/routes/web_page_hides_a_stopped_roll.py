@@ -13,9 +13,11 @@ def case(lab):
     from browser import open_page
 
     Fleet(lab, hosts=(1, 1, 1))
-    assert attempt(lab, "roll", "r01", "--run", "false")[0] == 1
+    assert attempt(lab, "roll", "r01", "--reboots=false", "--run", "false")[0] == 1
     if not CONTROL:
-        spawn(lab, "roll", "r02", "--run", f"touch {lab.folder}/began; sleep 300")
+        spawn(
+            lab, "roll", "r02", "--reboots=false", "--run", f"touch {lab.folder}/began; sleep 300"
+        )
         wait_for((lab.folder / "began").exists)
     with open_page(lab) as page:
         text = lambda: page.execute_script("return document.body.innerText").lower()

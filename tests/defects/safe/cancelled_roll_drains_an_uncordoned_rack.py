@@ -15,7 +15,7 @@ from virt import libvirtd_of
 def case():
     with site((1, 1)) as fleet:
         fleet.populate(db="r01-h01")
-        roll = ["roll", "r01", "--run", "true", "--until", "1h", *PAUSE]
+        roll = ["roll", "r01", "--reboots=false", "--run", "true", "--until", "1h", *PAUSE]
         fleet.must("cordon", "r02")
         assert fleet.run(*roll)[0] == 3  # db has nowhere to go
         fleet.must("uncordon", "r02")

@@ -23,7 +23,10 @@ def case():
         bob = lambda *words: subprocess.call([BIN / "gangway", "--config", bobs, *words, *PAUSE])
         assert bob("drain", "r01") == 0
         if WITH_TRIGGER:
-            assert "It has cordoned r01" in fleet.run("roll", "r01", "--run", "false", *PAUSE)[1]
+            assert (
+                "It has cordoned r01"
+                in fleet.run("roll", "r01", "--reboots=false", "--run", "false", *PAUSE)[1]
+            )
         else:
             fleet.must("drain", "r01", *PAUSE)
         status = bob("uncordon", "r01", "--return")

@@ -19,12 +19,15 @@ def case():
         (bobs := lab.folder / "bob.toml").write_text(config)
         bob = lambda *words: subprocess.call([BIN / "gangway", "--config", bobs, *words])
         if WITH_TRIGGER:
-            assert "It has cordoned r01" in fleet.run("roll", "r01", "--run", "false", *PAUSE)[1]
+            assert (
+                "It has cordoned r01"
+                in fleet.run("roll", "r01", "--reboots=false", "--run", "false", *PAUSE)[1]
+            )
             fleet.run("rolls", "cancel", fleet.ask("rolls", "list")[0]["id"])
         else:
             fleet.must("drain", "r01", *PAUSE)
         assert bob("uncordon", "r01") == 1
-        status = bob("roll", "r01", "r02", "--run", "true", *PAUSE)
+        status = bob("roll", "r01", "r02", "--reboots=false", "--run", "true", *PAUSE)
         if not (there := fleet.active("r01")):
             return False, "r01 stays cordoned for Alice"
         lab.command("strike", "power-loss", "r01", "--no-confirm")

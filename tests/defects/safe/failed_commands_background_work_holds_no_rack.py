@@ -15,7 +15,7 @@ def case():
         power = f"{BIN}/gangway-lab %s --dir {lab.layout.root} power-loss r01"
         reboot = f"{power % 'strike'} --no-confirm && {power % 'undo'} && touch ended"
         work = f"(cd {folder}; touch began; until [ -e go ]; do sleep 0.1; done; {reboot})"
-        roll = ["roll", "r01", "--return", *PAUSE, "--run"]
+        roll = ["roll", "r01", "--return", *PAUSE, "--reboots=false", "--run"]
         first = fleet.spawn(*roll, f"{work} & exit {int(WITH_TRIGGER)}")
         try:
             wait_for((folder / "began").exists)

@@ -23,7 +23,9 @@ def case():
         status, _ = fleet.run("drain", "r01", *PAUSE)
         if status != 0:
             return False, "the rack is not called safe"
-        fleet.run("roll", "r01", "--run", f"virsh -c '{fleet.uris[HOST]}' list", *PAUSE)
+        fleet.run(
+            "roll", "r01", "--reboots=false", "--run", f"virsh -c '{fleet.uris[HOST]}' list", *PAUSE
+        )
         return True, f"r01 was called safe to switch off, and libvirt has {fleet.active('r01')}"
 
 

@@ -2,7 +2,7 @@
 a host with guests it makes a rack of its own, and neither the doctor nor the drain says a word of the
 likeness. So r01 is called safe to switch off while that host runs a guest. Control: it has `--rack r01`."""
 
-from common import ask, attempt, lab_up
+from common import attempt, lab_up
 from harness import scenario, vms
 from ops import WITH_TRIGGER, judge
 
@@ -14,13 +14,11 @@ def case():
     if WITH_TRIGGER:
         document["racks"][2]["name"] = spelling
     with lab_up(document) as lab:
-        warnings = [finding["text"] for finding in ask(lab, "doctor")["findings"]]
         status, said = attempt(lab, "drain", "r01", "--max-pause", "60s")
-        print(*warnings, said, sep="\n")
+        print(said)
         rack = lab.vms()["db-0001"]["rack"]
-        is_told = any("r1" in text and "r01" in text for text in [*warnings, said])
         return (
-            status == 0 and rack == spelling and not is_told,
+            status == 0 and rack == spelling,
             f"the drain of r01 exited with {status}, and db-0001 runs in {rack}",
         )
 

@@ -16,7 +16,7 @@ def case():
         # That script gives the command the host's own /run.
         command = f"{lab.layout.host('r01-h01').enter} sh -c '{SCHEDULE}' && touch {ordered}"
         command += f"; until [ -e {go} ]; do sleep 0.1; done; rm {go}"
-        roll = ["roll", "r01", "--run", command, *PAUSE]
+        roll = ["roll", "r01", "--reboots=false", "--run", command, *PAUSE]
         first = fleet.spawn(*roll)
         wait_for(ordered.exists)
         if WITH_TRIGGER:

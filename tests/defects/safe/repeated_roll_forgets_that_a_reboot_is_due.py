@@ -1,5 +1,5 @@
 """The command of a roll with --reboots has queued r01's reboot, so the rack is held and `uncordon` is
-refused. The client is lost, and the roll is repeated without --reboots. That replaces the stored
+refused. The client is lost, and the roll is repeated with --reboots=false. That replaces the stored
 request, also for the command that has run. The guest returns, and the queued reboot kills it.
 Control: the repeat has --reboots too."""
 
@@ -17,7 +17,7 @@ def case():
         wait_for(lambda: steps() == ["BOOTING"])
         first.kill()
         assert fleet.run("uncordon", "r01", "--force")[0] == 1, "the rack should be held"
-        second = fleet.spawn(*roll, *([] if WITH_TRIGGER else ["--reboots"]))
+        second = fleet.spawn(*roll, "--reboots=false" if WITH_TRIGGER else "--reboots")
         within(20, lambda: second.poll() is not None)
         print(second.said())
         status, there = second.poll(), fleet.active("r01")

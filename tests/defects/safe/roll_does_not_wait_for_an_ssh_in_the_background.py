@@ -21,7 +21,9 @@ def case():
         work = f"sh {folder}/work"
         if WITH_TRIGGER:
             work = f"ssh -F /dev/null -o ProxyCommand='{work}' localhost"
-        client = fleet.spawn("roll", "r01", "--return", "--run", work + " &", *PAUSE)
+        client = fleet.spawn(
+            "roll", "r01", "--return", "--reboots=false", "--run", work + " &", *PAUSE
+        )
         try:
             wait_for((folder / "began").exists)
             within(20, lambda: client.poll() is not None)

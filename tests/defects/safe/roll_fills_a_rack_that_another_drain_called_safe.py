@@ -16,7 +16,9 @@ def case(lab):
     fleet.start("r02-h01", "db")
     fleet.wait_until_listed({"db": "r02-h01"})
     check = f"cd {lab.folder}; touch $GANGWAY_RACK; until [ -e go ]; do sleep 0.1; done"
-    roll = spawn(lab, "roll", "r01", "r02", "--run", "true", "--check", check, *PAUSE)
+    roll = spawn(
+        lab, "roll", "r01", "r02", "--reboots=false", "--run", "true", "--check", check, *PAUSE
+    )
     wait_for((lab.folder / "r01").exists)
     if CONTROL:
         (lab.folder / "go").touch()

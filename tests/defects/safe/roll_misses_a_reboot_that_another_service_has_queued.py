@@ -2,8 +2,6 @@
 a host shows a sign of that. The guest returns, and the queue's reboot kills it.
 Control: the roll has --reboots."""
 
-# Open: such a command looks just like one that reboots nothing, after which a roll must go on.
-# Breaks: E3
 # Slow: it watches a held rack for 20 s.
 
 from fleet_lab import PAUSE, WITH_TRIGGER, judge, site, wait_for, within

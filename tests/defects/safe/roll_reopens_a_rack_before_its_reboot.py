@@ -8,7 +8,9 @@ def case():
     with site((1, 1)) as fleet:
         folder = fleet.lab.folder
         work = f"(cd {folder}; touch began; until [ -e go ]; do sleep 0.1; done)"
-        client = fleet.spawn("roll", "r01", "--run", work + " &" * WITH_TRIGGER, *PAUSE)
+        client = fleet.spawn(
+            "roll", "r01", "--reboots=false", "--run", work + " &" * WITH_TRIGGER, *PAUSE
+        )
         try:
             wait_for((folder / "began").exists)
             is_open = within(3, lambda: not fleet.ask("rack", "list")[0]["cordoned"])

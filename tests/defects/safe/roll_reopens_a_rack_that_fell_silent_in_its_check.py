@@ -4,8 +4,6 @@ only at `reboots_due()`, and the next step forgets that the host was silent. So 
 daemon is back, the next rack's guests go there, and the reboot kills one.
 Control: the daemon is not stopped."""
 
-# Open: a host that is silent at the end of a check does not hold its rack.
-# Breaks: E3
 # Slow: it waits for a host to be missed, and to come back.
 
 import subprocess
@@ -22,7 +20,18 @@ def case():
         fleet.populate(db=HOST, web="r01-h02")
         checking, go = lab.folder / "checking", lab.folder / "go"
         check = f"touch {checking}; until [ -e {go} ]; do sleep 0.1; done"
-        client = fleet.spawn("roll", "r01", "--run", "true", "--check", check, *PAUSE)
+        client = fleet.spawn(
+            "roll",
+            "r01",
+            "--reboots=false",
+            "--run",
+            "true",
+            "--check",
+            check,
+            "--host-timeout",
+            "30s",
+            *PAUSE,
+        )
         wait_for(checking.exists)
         subprocess.check_call([lab.layout.host(HOST).enter, "sh", "-c", SCHEDULE])
         if WITH_TRIGGER:
@@ -35,7 +44,7 @@ def case():
             return False, "the roll has stopped, and holds r01"
         lab.command("undo", "kill")
         fleet.wait_until_live()
-        fleet.must("roll", "r02", "--run", "true", *PAUSE)
+        fleet.must("roll", "r02", "--reboots=false", "--run", "true", *PAUSE)
         assert (there := fleet.active(HOST))
         lab.command("strike", "power-loss", HOST, "--no-confirm")
         return True, f"r01 was reopened and got {there}; libvirt now has {fleet.active()}"

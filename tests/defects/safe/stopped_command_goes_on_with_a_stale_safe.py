@@ -13,7 +13,9 @@ def case():
     with site((1, 1)) as fleet:
         stopped, go, worked = (fleet.lab.folder / name for name in ("stopped", "go", "worked"))
         pause = f"kill -STOP $$; touch {stopped}; until [ -e {go} ]; do sleep 0.1; done"
-        client = fleet.spawn("roll", "r01", "--run", f"({pause}; kill -CONT $$); touch {worked}")
+        client = fleet.spawn(
+            "roll", "r01", "--reboots=false", "--run", f"({pause}; kill -CONT $$); touch {worked}"
+        )
         wait_for(stopped.exists)
         fleet.populate(late="r01-h01" if WITH_TRIGGER else "r02-h01")
         go.touch()

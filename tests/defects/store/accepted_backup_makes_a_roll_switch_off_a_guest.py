@@ -29,7 +29,7 @@ def case(lab):
         f"[ $GANGWAY_RACK = r02 ] || exit 0; touch {folder}/began; "
         f"while [ -e {work} ]; do sleep 0.1; done; {power}; touch {folder}/ended"
     )
-    words = ["roll", "r01", "r02", "--run", command, "--max-pause", "60s"]
+    words = ["roll", "r01", "r02", "--reboots=false", "--run", command, "--max-pause", "60s"]
     roll = subprocess.Popen([BIN / "gangway", "--config", lab.layout.client_config, *words])
     lab._drains.append(roll)
     wait_for(lambda: breakpoints.caught_on("db", "stopping"))

@@ -90,6 +90,7 @@ TEST_F(RolledRackTest, AnothersRollLeavesTheCordonOfACancelledOne) {
     api::CancelRoll cancel;
     cancel.set_id(next_.id());
     co_await RollApi(coordinator()).cancel(cancel, "ada");
+    co_await advance_to(Rack::CHECKING);  // it reports the end of the check
     next_.Clear();
     co_await start_roll("bob");
     EXPECT_THAT((co_await advance_to(Rack::DONE)).cordoned_for(), ElementsAre("ada"));

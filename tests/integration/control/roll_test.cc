@@ -293,9 +293,113 @@ TEST_F(RollTest, AShutdownThatIsScheduledDuringTheCheckHoldsItsRack) {
   });
 }
 
+TEST_P(LateShutdownTest, AHostThatFallsSilentInTheCheckHoldsItsRack) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    if (GetParam()) co_await racks_->reboot("r3-h02");
+    while (roll_.racks(0).step() != Roll::Rack::CHECKING) co_await advance();
+    racks_->going_down.insert("r3-h02");
+    co_await go_away("r3-h02");
+    co_await advance();
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "r3-h02 does not answer");
+    racks_->set_away("r3-h02", false);
+    while (roll_.racks(0).waiting_for().ends_with("does not answer")) {
+      co_await sleep(10ms);
+      co_await advance();
+    }
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+    racks_->going_down.clear();
+    co_await racks_->reboot("r3-h02");
+    co_await advance_to_the_end();
+    EXPECT_EQ(roll_.state(), Roll::DONE);
+  });
+}
+
+TEST_F(RollTest, ARackIsHeldUntilItsCheckHasEndedEvenIfTheRollIsCancelled) {
+  test([&]() -> Task<> {
+    for (const bool orders_reboot : {false, true}) {
+      co_await start_client(std::vector(1, all_[2]));
+      while (roll_.racks(0).step() != Roll::Rack::CHECKING) co_await advance();
+      EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+      api::CancelRoll cancel;
+      cancel.set_id(roll_.id());
+      co_await rolls().cancel(cancel, "bob");
+      EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+      if (orders_reboot) racks_->going_down.insert("r3-h02");
+      co_await advance();
+      EXPECT_EQ(co_await failure_of(cordon("r3", false)) == Error::kConflict, orders_reboot);
+    }
+  });
+}
+
+TEST_F(RollTest, ARepeatCordonsARackAgainBeforeItsCheck) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (roll_.racks(0).step() != Roll::Rack::CHECKING) co_await advance();
+    next_.mutable_outcomes(0)->set_failure("has failed with status 1");
+    co_await advance_to_the_end();
+    co_await cordon("r3", false);
+    racks_->going_down.insert("r3-h02");
+    co_await start_client(std::vector(1, all_[2]));
+    co_await advance();
+    EXPECT_TRUE(coordinator().records().place("r3").cordoned());
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+    racks_->going_down.clear();
+    co_await racks_->reboot("r3-h02");
+    co_await advance_to_the_end();
+    EXPECT_FALSE(coordinator().records().place("r3").cordoned());
+  });
+}
+
+TEST_F(RollTest, AHostThatWasSilentAsTheRollStoppedIsAskedAgain) {
+  test([&]() -> Task<> {
+    co_await start_client(std::vector(1, all_[2]));
+    while (commands_.empty()) co_await advance();
+    co_await go_away("r3-h02");
+    next_.mutable_outcomes(0)->set_failure("has failed with status 1");
+    co_await advance_to_the_end();
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), Error::kConflict);
+    racks_->set_away("r3-h02", false);
+    co_await eventually([&] { return coordinator().reconciler()->cluster.racks.live("r3-h02"); });
+    EXPECT_EQ(co_await failure_of(cordon("r3", false)), std::nullopt);
+  });
+}
+
+TEST_F(RollTest, ARackIsSafeOnlyWithEverySpellingOfItsName) {
+  test([&]() -> Task<> {
+    for (const char* rack : {"1-11", "11-1", "row1", "r10"})
+      co_await racks_->add_rack(rack, 1, kGuest);
+    EXPECT_TRUE((co_await drain("1-11")).safe_to_switch_off());
+    const api::Drain first = co_await drain("r1");
+    EXPECT_TRUE(first.safe_to_switch_off());
+    co_await racks_->add_rack("rack-01", 1, kGuest);
+    api::WatchDrain watch;
+    watch.set_id(first.id());
+    EXPECT_THAT((co_await drain_api().watch_drain(watch)).not_safe_because(), HasSubstr("rack-01"));
+    const std::vector<std::string> order{"r2", "r1"};
+    EXPECT_EQ(co_await failure_of(start_client(order)), Error::kConflict);
+    api::DrainRequest request;
+    request.add_places("r1");
+    EXPECT_EQ(co_await failure_of(drain_api().plan_drain(request)), Error::kConflict);
+    request.add_places("rack-01");
+    const api::Drain both = co_await drain_api().start_drain(request, "ada");
+    EXPECT_TRUE((co_await finish(both)).safe_to_switch_off());
+  });
+}
+
 class SecondControlHostTest : public RollTest {
  protected:
   SecondControlHostTest() : RollTest(3) {}
+
+  void start_control_host(const proto::ControlSettings& control, const Settings& settings) {
+    auto& network =
+        StoreCluster::forever<net::Network>(store_.credentials(1), control.address(), kTimeout);
+    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(1));
+    auto& election = StoreCluster::forever<ledger::Election>(ledger, proto::CoordinatorRecord());
+    StoreCluster::forever<Coordinator>(network, ledger, election, settings);
+    network.listen();
+  }
 };
 
 TEST_F(SecondControlHostTest, ItsScheduledShutdownHoldsItsRack) {
@@ -306,12 +410,7 @@ TEST_F(SecondControlHostTest, ItsScheduledShutdownHoldsItsRack) {
     control.set_address(store_.address(21001));
     control.set_rack("r3");
     control.set_boot_id("old");
-    auto& network =
-        StoreCluster::forever<net::Network>(store_.credentials(1), control.address(), kTimeout);
-    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(1));
-    auto& election = StoreCluster::forever<ledger::Election>(ledger, proto::CoordinatorRecord());
-    StoreCluster::forever<Coordinator>(network, ledger, election, settings);
-    network.listen();
+    start_control_host(control, settings);
     co_await store_.put(coordinator().records().settings.key("c1"), control.SerializeAsString());
     co_await start_client(std::vector(1, all_[2]));
     for (; roll_.state() == Roll::RUNNING; co_await sleep(10ms)) {
@@ -322,23 +421,25 @@ TEST_F(SecondControlHostTest, ItsScheduledShutdownHoldsItsRack) {
   });
 }
 
-class ControlHostRollTest : public RollTest, public testing::WithParamInterface<bool> {};
+class ControlHostRollTest : public SecondControlHostTest,
+                            public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(InEitherSpelling, ControlHostRollTest, testing::Bool());
 
 TEST_P(ControlHostRollTest, TheRebootOfAControlHostIsAwaitedToo) {
   test([&]() -> Task<> {
     proto::ControlSettings control;
-    control.set_address("localhost:1");
+    control.set_address(store_.address(21001));
     control.set_rack(GetParam() ? "rack03" : "r3");
     control.set_boot_id("old");
-    const std::string key = coordinator().records().settings.key("ctl");
+    start_control_host(control, {.system_root = store_.disk(1) / "system"});
+    const std::string key = coordinator().records().settings.key("c1");
     co_await store_.put(key, control.SerializeAsString());
     request_.set_await_reboot(true);
     for (const auto& host : coordinator().records().hosts_in("r3")) request_.add_no_reboot(host);
     co_await start_client(std::vector(1, all_[2]));
     while (commands_.empty()) co_await advance();
     co_await advance();
-    EXPECT_EQ(roll_.racks(0).waiting_for(), "ctl has not rebooted");
+    EXPECT_EQ(roll_.racks(0).waiting_for(), "c1 has not rebooted");
     control.set_boot_id("new");
     co_await store_.put(key, control.SerializeAsString());
     co_await advance_to_the_end();

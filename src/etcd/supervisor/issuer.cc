@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 
 #include "base/error.h"
 
@@ -25,6 +26,23 @@ std::string issuer_in(const Path& chain) {
               "{} is not a control host's certificate with its issuer; see gangway certs issue "
               "--role control",
               chain.string());
+}
+
+std::string chain_and_key_in(SSL_CTX* context) {
+  const std::shared_ptr<BIO> output(BIO_new(BIO_s_mem()), BIO_free);
+  const auto require = [](int result) {
+    if (result != 1) throw Error(Error::kFailed, "copying the certificate for etcd failed");
+  };
+  STACK_OF(X509)* above = nullptr;
+  SSL_CTX_get0_chain_certs(context, &above);
+  require(PEM_write_bio_X509(output.get(), SSL_CTX_get0_certificate(context)));
+  for (int i = 0; i < sk_X509_num(above); ++i)
+    require(PEM_write_bio_X509(output.get(), sk_X509_value(above, i)));
+  require(PEM_write_bio_PrivateKey(output.get(), SSL_CTX_get0_privatekey(context), nullptr, nullptr,
+                                   0, nullptr, nullptr));
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &text);
+  return {text, size};
 }
 
 }  // namespace gangway::etcd

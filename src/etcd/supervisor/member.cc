@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -13,12 +12,14 @@
 
 #include "etcd/supervisor/database.h"
 #include "etcd/supervisor/issuer.h"
+#include "etcd/supervisor/memory_file.h"
 #include "etcd/supervisor/revocations.h"
 #include "net/network.h"
 
 namespace gangway::etcd {
 namespace {
 
+constexpr int kCertificateDescriptor = 6;  // in etcd
 constexpr std::string_view kRevoked = "revoked.pem";
 constexpr int kMaxDeaths = 3;
 constexpr Duration kDeathsForgotten = 1min;
@@ -127,8 +128,8 @@ Member::Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_p
     : settings_(settings),
       for_peers_(std::move(for_peers)),
       files_(settings.data_dir / "store", run_dir_of(settings), settings.boot_id),
-      merged_list_(memfd_create("revoked", MFD_CLOEXEC), "the merged revocation list") {
-  if (!merged_list_) throw system_error("making a file for the merged revocation list");
+      merged_list_(memory_file("the merged revocation list")),
+      own_certificate_(memory_file("the certificate of etcd")) {
   check_installed_etcd();
   std::filesystem::create_directories(files_.path());
   sync_directory(settings.data_dir);
@@ -142,6 +143,10 @@ Member::Member(const SupervisorSettings& settings, asio::ip::tcp::endpoint for_p
   }
   trusted_authority();
   note_run_dir(settings);
+}
+
+void Member::use_certificate_of(net::Credentials& credentials) const {
+  overwrite(own_certificate_, chain_and_key_in(credentials.context()));
 }
 
 void Member::follow_revocations() const {
@@ -186,9 +191,10 @@ void Member::start(const Members& cluster, const char* how) {
   const Path of_peers = admitted_ ? file_with("admitted.pem", *admitted_) : authority;
   command.push_back("--trusted-ca-file=" + authority.string());
   command.push_back("--peer-trusted-ca-file=" + of_peers.string());
+  const Path own = path_of_inherited(kCertificateDescriptor);
   for (const std::string side : {"--", "--peer-"}) {
-    command.push_back(side + "cert-file=" + settings_.tls.certificate.string());
-    command.push_back(side + "key-file=" + settings_.tls.key.string());
+    command.push_back(side + "cert-file=" + own.string());
+    command.push_back(side + "key-file=" + own.string());
   }
   if (!settings_.tls.revoked.empty()) {
     follow_revocations();
@@ -200,7 +206,8 @@ void Member::start(const Members& cluster, const char* how) {
   child_ = spawn_child(std::move(command),
                        {{3, lock_.descriptor()},
                         {4, lifeline.descriptor()},
-                        {kMergedListDescriptor, merged_list_.descriptor()}},
+                        {kMergedListDescriptor, merged_list_.descriptor()},
+                        {kCertificateDescriptor, own_certificate_.descriptor()}},
                        [parent = getpid()] {
                          prctl(PR_SET_PDEATHSIG, SIGKILL);
                          return getppid() == parent;

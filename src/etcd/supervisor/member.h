@@ -40,6 +40,9 @@ class Member {
   void stop();
   bool running();
   void note_caught_up();
+  // Call it before a start, and as the files change. etcd would fail on ones that are half
+  // replaced.
+  void use_certificate_of(net::Credentials& credentials) const;
   void follow_revocations() const;
   // From its next start, etcd takes only these certificates for members', if there is a value.
   void admit_only(std::optional<std::string> pem) { admitted_ = std::move(pem); }
@@ -58,7 +61,8 @@ class Member {
   const SupervisorSettings& settings_;
   const asio::ip::tcp::endpoint for_peers_;
   StoreDirectory files_;
-  const File merged_list_;  // in memory; see revocations.h
+  const File merged_list_;      // in memory; see revocations.h
+  const File own_certificate_;  // in memory, with its key
   std::optional<std::string> admitted_;
   File lock_;
   pid_t child_ = 0;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "etcd/supervisor/memory_file.h"
 #include "net/identity.h"
 #include "net/revocation_lists.h"
 
@@ -33,16 +34,6 @@ std::string merged(net::RevocationLists lists, const Path& file) {
   return {text, size};
 }
 
-// etcd may fail to parse a list that is half written, and then refuses that one connection.
-void overwrite(const File& file, const std::string& text) {
-  std::vector<uint8_t> old(file.size());
-  file.read_at(0, old);
-  if (as_text(old) == text) return;
-  file.write_at(0, as_bytes(text));
-  if (::ftruncate(file.descriptor(), off_t(text.size())) != 0)
-    throw system_error("shortening the merged revocation list");
-}
-
 void link(const Path& shown, const Path& target) {
   std::error_code no_link;
   if (fs::read_symlink(shown, no_link) == target) return;
@@ -55,7 +46,7 @@ void link(const Path& shown, const Path& target) {
 }  // namespace
 
 void show_as_one_list(const Path& lists, const File& memory, const Path& shown) {
-  const Path copy = fmt::format("/proc/self/fd/{}", kMergedListDescriptor);
+  const Path copy = path_of_inherited(kMergedListDescriptor);
   net::RevocationLists found;
   try {
     found = net::read_revocation_lists(lists);

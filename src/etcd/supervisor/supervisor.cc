@@ -65,12 +65,13 @@ class Supervisor {
     });
     router.on<proto::DisconnectMember>(
         kControl, [this](const auto& order, net::Call&) { return disconnect(order); });
+    member_.use_certificate_of(credentials_);
     network_.listen();
     relay_.start();
     spawn("saving the store's history", save_history());
     spawn("comparing the store's databases", compare_databases());
     spawn("keeping room in the store", clear_space_alarms(settings_, credentials_));
-    spawn("following revocations for etcd", follow_revocations());
+    spawn("following the TLS files for etcd", follow_tls_files());
     spawn("following the members' certificates", follow_admissions());
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
@@ -213,10 +214,13 @@ class Supervisor {
     files_.note_voters(voters);
   }
 
-  Task<> follow_revocations() {
-    const auto follow = [&]() -> Task<> { co_return member_.follow_revocations(); };
+  Task<> follow_tls_files() {
+    const auto follow = [&]() -> Task<> {
+      member_.use_certificate_of(credentials_);
+      if (member_.running()) member_.follow_revocations();
+      co_return;
+    };
     for (;; co_await sleep(kRevocationInterval)) {
-      if (!member_.running()) continue;
       const auto failure = co_await try_await(follow());
       if (!failure) continue;
       spdlog::error("etcd may accept a certificate that is revoked: {}", failure->what());

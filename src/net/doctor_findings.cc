@@ -21,7 +21,8 @@ proto::Finding problem(std::string topic, std::string text, std::string remedy) 
 std::optional<proto::Finding> check_certificate(Credentials& credentials) {
   constexpr int64_t kWarningDays = 30;
   constexpr char kRemedy[] =
-      "Run `gangway certs issue` again, and copy both files over the old ones. Restart nothing.";
+      "Run `gangway certs issue` again, and copy both files over the old ones. Restart nothing. "
+      "If that date is an issuer's, replace the authority: see docs/certificates.md.";
   const int64_t days = (credentials.expiry_unix_seconds() - unix_ms() / 1000) / (24h / 1s);
   if (days >= kWarningDays) return std::nullopt;
   if (days < 1) return problem("certificate", "its certificate has less than a day left", kRemedy);

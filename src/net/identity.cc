@@ -35,6 +35,12 @@ std::string serial_in(const ASN1_INTEGER* number) {
   return std::string(as_text({ASN1_STRING_get0_data(number), size_t(ASN1_STRING_length(number))}));
 }
 
+int64_t expiry_of(const X509* certificate) {
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
+  return timegm(&expiry);
+}
+
 // Fills in what may end a certificate's validity. `chain` leads from it to the root, or is null.
 Identity validity_of(const X509* certificate, const STACK_OF(X509) * chain) {
   Identity identity{.serial = serial_in(X509_get0_serialNumber(certificate))};
@@ -43,9 +49,10 @@ Identity validity_of(const X509* certificate, const STACK_OF(X509) * chain) {
     identity.intermediates.emplace_back(bytes_of(X509_get_issuer_name(above)),
                                         serial_in(X509_get0_serialNumber(above)));
   }
-  std::tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
-  identity.expiry_unix_seconds = timegm(&expiry);
+  int64_t& expiry = identity.expiry_unix_seconds;
+  expiry = expiry_of(certificate);
+  for (int i = 1; i < sk_X509_num(chain); ++i)
+    expiry = std::min(expiry, expiry_of(sk_X509_value(chain, i)));
   return identity;
 }
 
@@ -63,6 +70,18 @@ Identity identity_in(const X509* certificate, const STACK_OF(X509) * chain = nul
   }
   throw Error(Error::kDenied, "the certificate of \"{}\" names no role; see gangway certs",
               identity.name);
+}
+
+// The files may also have certificates that are no part of the chain, such as replaced ones.
+Identity own_identity(SSL_CTX* context) {
+  X509* own = SSL_CTX_get0_certificate(context);
+  STACK_OF(X509)* shown = nullptr;
+  SSL_CTX_get0_chain_certs(context, &shown);
+  const std::shared_ptr<STACK_OF(X509)> chain(
+      X509_build_chain(own, shown, SSL_CTX_get_cert_store(context), 1, nullptr, nullptr),
+      [](auto* all) { sk_X509_pop_free(all, X509_free); });
+  ERR_clear_error();  // a chain that leads to no root is for the peers to refuse
+  return identity_in(own, chain.get());
 }
 
 std::string stamp_of(std::initializer_list<Path> files) {
@@ -147,7 +166,7 @@ Credentials::Credentials(TlsFiles files)
       revoked_stamps_{stamp_of({files_.revoked})},
       revoked_(std::make_unique<Revocations>(load_revoked(files_.revoked))),
       context_(load_context(files_, revoked_.get())),
-      identity_(identity_in(SSL_CTX_get0_certificate(context_.get()))) {}
+      identity_(own_identity(context_.get())) {}
 
 SSL_CTX* Credentials::context() {
   follow_files();
@@ -161,6 +180,9 @@ bool Credentials::is_revoked(const Identity& peer) {
 
 int64_t Credentials::expiry_unix_seconds() {
   follow_files();
+  // A renewed issuer in the same files may have taken the place of the one that has expired.
+  if (identity_.expiry_unix_seconds < unix_ms() / 1000)
+    identity_.expiry_unix_seconds = own_identity(context_.get()).expiry_unix_seconds;
   return identity_.expiry_unix_seconds;
 }
 
@@ -197,7 +219,7 @@ void Credentials::follow_files() {
   });
   follow(context_stamps_, {files_.authority, files_.certificate, files_.key}, [&] {
     auto context = load_context(files_, revoked_.get());
-    const Identity holder = identity_in(SSL_CTX_get0_certificate(context.get()));
+    const Identity holder = own_identity(context.get());
     if (holder.name != identity_.name || holder.role != identity_.role ||
         holder.rack != identity_.rack) {
       throw Error(Error::kInvalid, "{} is for another name, role or rack",

@@ -113,9 +113,7 @@ Names hosts_too_near(const ClusterView& cluster, const std::string& group,
   if (!cluster.is_exclusive(group)) return {};
   if (!cluster.wants_separate_racks(group)) return {host};
   Names rack = cluster.records.hosts_in(cluster.records.rack_of(host));
-  std::erase_if(rack, [&](const std::string& each) {
-    return !cluster.records.has_libvirt(each) || !cluster.racks.live(each);
-  });
+  std::erase_if(rack, [&](const std::string& each) { return !cluster.records.has_libvirt(each); });
   return rack;
 }
 
@@ -138,6 +136,10 @@ Task<> place_on(ClusterView& cluster, std::string host, const proto::GuestDefini
     return Error(Error::kInvalid, "no host could run it: {} is to get another domain of that {}",
                  to, what);
   };
+  for (const std::string& each : near) {
+    if (!cluster.racks.live(each))
+      throw Error(Error::kUnknown, "{} is silent, and may have another domain of its group", each);
+  }
   for (const auto& [uuid, other] : given) {
     if (uuid != domain.uuid() && other.group == guest.group() && near.contains(other.host))
       throw gets_another(other.host, "group");

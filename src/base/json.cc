@@ -12,8 +12,6 @@ using google::protobuf::Message;
 using Field = google::protobuf::FieldDescriptor;
 using Reflection = google::protobuf::Reflection;
 
-constexpr int kMaxDepth = 100;
-
 bool is_list(const Field* field) {  // of messages
   return field != nullptr && field->is_repeated() && !field->is_map() &&
          field->message_type() != nullptr;
@@ -141,9 +139,11 @@ void read_text(std::string_view text, Message& message) {
   read_fields(Parsed::parse(text, keeps), message);
 }
 
-bool has_null_in_list(const Parsed& value) {
+// Protobuf limits the depth of objects, and this enters no list within a list.
+bool has_null_or_list_in_list(const Parsed& value) {
   return value.is_structured() && std::ranges::any_of(value, [&](const Parsed& each) {
-           return (value.is_array() && each.is_null()) || has_null_in_list(each);
+           return (value.is_array() && (each.is_null() || each.is_array())) ||
+                  has_null_or_list_in_list(each);
          });
 }
 
@@ -216,15 +216,10 @@ void parse_json(std::string_view text, Message& message, UnknownFields unknown) 
   const auto status =
       google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
   if (!status.ok()) throw failure(status.message().ToString());
-  // Protobuf drops it, and an empty list often stands for every rack or guest.
-  if (text.find("null") == std::string_view::npos) return;
-  const auto keeps = [&](int depth, Parsed::parse_event_t, const Parsed&) {
-    if (depth > kMaxDepth) throw failure("it is nested too deeply");
-    return true;
-  };
-  const Parsed parsed = Parsed::parse(text, keeps, /*allow_exceptions=*/false);
+  // Protobuf drops nulls and flattens lists, and an empty list often means every rack or guest.
+  const Parsed parsed = Parsed::parse(text, nullptr, /*allow_exceptions=*/false);
   if (parsed.is_discarded()) throw failure("it has single quotes, a spare comma or the like");
-  if (has_null_in_list(parsed)) throw failure("a list has a null");
+  if (has_null_or_list_in_list(parsed)) throw failure("a list has a null, or another list");
   for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
     const Field* field = message.GetDescriptor()->field(i);
     for (const std::string& name : {field->name(), field->json_name()}) {

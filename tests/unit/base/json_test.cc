@@ -55,6 +55,8 @@ TEST(Json, IsReadBackByTheLibrary) {
 
 TEST(Json, RefusesWhatItDoesNotKnowUnlessTold) {
   api::DrainRequest request;
+  EXPECT_THAT([&] { parse_json(R"({"to": [[]]})", request, UnknownFields::kRefuse); },
+              Fails(Error::kInvalid, "another list"));
   EXPECT_THAT([&] { parse_json(R"({"cpa": 1})", request, UnknownFields::kRefuse); },
               Fails(Error::kInvalid, "cpa"));
   parse_json(R"({"cpa": 1})", request, UnknownFields::kIgnore);

@@ -32,6 +32,8 @@ def test_bad_commands_and_configurations_harm_no_guest(lab):
         (["r01", "--cap", "fast"], "fast"),
     ):
         assert named in lab.gangway("drain", *arguments, status=2).stderr
+    both = lab.gangway("vm", "label", "vm", "--shared", "--isolated", status=2)
+    assert "--isolated" in both.stderr
 
     config = lab.folder / "bad.toml"
     config.write_text('colour = "red"\n' + lab.layout.host("r01-h01").config.read_text())

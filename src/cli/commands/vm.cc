@@ -285,9 +285,11 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   // the others. See journal/names.md and journal/second-review.md.
   //
   // Not add_flag(), which would set `isolated` to false when neither flag is given.
-  command->add_flag_function(
-      "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },
-      "Whether they share pages only within their tenant");
+  command
+      ->add_flag_function(
+          "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },
+          "Whether they share pages only within their tenant")
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
   add_value(command, "--group", "NAME", options->group, "Their group; \"\" for none");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
   command = add(vm, "definition", "Print the XML that a domain's last move saved", definition);

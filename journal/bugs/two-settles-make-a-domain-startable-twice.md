@@ -5,4 +5,4 @@ Cause: doubled. State: fixed.
 **How it showed.** One request settled the domain on its source. Another then gave it to a third host.
 **What caused it.** The second request's survey still showed the source's move file, and the store had the move as settled. So it looked unknown, and the source looked fenced.
 **The fix.** A request surveys again if the record of an unknown move is newer than its survey. `--all` refuses that domain.
-**The test.** None forces this order yet, and the fix has not been run against that seed.
+**The test.** `DomainsTest.ARequestWhoseSurveyIsOvertakenDoesNotSettleTheDomainAgain` holds the answers to one request until the other has ended.

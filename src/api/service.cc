@@ -248,6 +248,13 @@ void Service::add_guest_routes() {
   // Does that for each move that the store does not know, if only one host can be meant.
   routes_.add<SettleAllVms, SettledVms>("POST /v1/vms/settle",
                                         pass_to(domains_, &DomainApi::settle_all));
+  // Settles a domain on its source, and resumes the copy that is paused there. The caller knows
+  // that the guest has run nowhere else since, which a store that has lost the move cannot tell.
+  routes_.add<SettleVm, SettledVm>("POST /v1/vms/{name}/settle-and-resume",
+                                   pass_to(domains_, &DomainApi::resume));
+  // Settles a domain, and ends the copy that is paused at its source, even if that is the only one.
+  routes_.add<SettleVm, SettledVm>("POST /v1/vms/{name}/settle-and-discard",
+                                   pass_to(domains_, &DomainApi::discard));
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
     require_administrator(request, "a guest's memory");

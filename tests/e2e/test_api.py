@@ -92,6 +92,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     for route in [route for route in ROUTES if route.startswith("GET") and "rolls/" not in route]:
         call(route, id=drain, name="web-0001", status=404 if route.endswith("/definition") else 200)
     call("POST /v1/vms/{name}/settle", {"host": "r02-h01"}, name="web-0001", status=404)
+    for verb in ("settle-and-resume", "settle-and-discard"):
+        call("POST /v1/vms/{name}/" + verb, {"host": "r02-h01"}, name="web-0001", status=404)
     assert call("POST /v1/vms/settle", {}) == {"hosts": {}, "refused": {}}
     call("GET /v1/drains/{id}/history", id="nope", status=404)
     call("POST /v1/cordons", {"places": ["r01"]}, status=400)

@@ -131,7 +131,9 @@ def test_a_copy_whose_record_is_lost_is_left_to_the_administrator(lab):
     settle = "vm", "settle", "web", "--on", SOURCE
     assert "does not know that host" in lab.gangway(*settle, status=1).stderr  # r02 may run it
     lab.gangway("store", "accept", status(lab)["store_id"], "--no-hosts-missing")
-    lab.gangway(*settle)
+    assert "may have run on" in lab.gangway(*settle, status=1).stderr
+    assert "has not run here" not in fleet.log(destination)
+    lab.gangway(*settle, "--discard")
     fleet.domain(SOURCE, "web").create()  # it has run elsewhere, so that copy was stale
     wait_for(lambda: boots(lab, "web") == 2)
 

@@ -76,6 +76,7 @@ class SimulatedRacks {
   bool hold_needs = false;  // no libvirt says whether it could run a domain
   std::function<void(const proto::AskLibvirt&, proto::LibvirtAnswer&)> complete_answer;
   std::function<void(proto::LibvirtAnswer&)> relay_answer;  // what a leader then does to it
+  std::function<Task<>(std::string host)> delay_answer;     // on its way
   bool only_moves_change_domains = false;  // and start_domain(); then reports cost far less
   std::vector<proto::MoveOrder> held_orders;
   bool hold_passes = false;  // they run until they are stopped

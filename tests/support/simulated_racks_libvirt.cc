@@ -94,6 +94,7 @@ Task<> SimulatedRacks::answer(proto::AskLibvirt question, std::string host,
   }
   ledger::sign_answer(question, record_of(host).answer_key(), answer);
   if (relay_answer) relay_answer(answer);
+  if (delay_answer) co_await delay_answer(host);
   *reply.add_answers() = std::move(answer);
 }
 

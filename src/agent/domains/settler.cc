@@ -366,6 +366,11 @@ Task<> Settler::release(bool start) {
                                    "with `virsh start`",
                                    file_.destination()));
   }
+  // `gangway vm settle` points to this line if the store loses the verdict.
+  if (!has_won && record_->owner() == file_.source() &&
+      record_->state() == proto::GuestRecord::RUNNING)
+    spdlog::warn("move {:016x} was aborted, and it has not run here: guest={}", file_.move(),
+                 name_);
   co_await parts_.files.remove(domain_.uuid());
   parts_.inventory.note_changed(domain_.uuid());
   if (start) {

@@ -26,6 +26,8 @@ struct Options {
   bool all = false;
   bool ignore_silent_hosts = false;
   bool accept_state = false;
+  bool resume = false;
+  bool discard = false;
   std::map<std::string, std::string> filters;  // as in api::ListVms
 };
 
@@ -153,8 +155,9 @@ void settle(Invocation& invocation, const Options& options) {
       throw Error(Error::kInvalid, "give --disk once for each disk, as in vda=/images/web.qcow2");
     }
   }
+  const char* also = options.resume ? "-and-resume" : options.discard ? "-and-discard" : "";
   const auto settled = invocation.client().call<api::SettledVm>(
-      "POST /v1/vms/" + options.name + "/settle", request, kStarting);
+      "POST /v1/vms/" + options.name + "/settle" + also, request, kStarting);
   invocation.show(to_json(settled),
                   settled.active()
                       ? fmt::format("{} runs on {}.", options.name, options.host)
@@ -307,17 +310,26 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
                     ->allow_extra_args(false);
   auto* state = command->add_flag("--accept-state", options->accept_state,
                                   "Its TPM and firmware variables on HOST may be old or blank");
+  auto* resume = command
+                     ->add_flag("--resume", options->resume,
+                                "You know that it has run nowhere since a move paused it on HOST")
+                     ->excludes(disks, state);
+  auto* discard =
+      command
+          ->add_flag("--discard", options->discard,
+                     "End a copy that a move has paused, even if it may be the only one")
+          ->excludes(resume);
   command->add_flag("--ignore-silent-hosts", options->ignore_silent_hosts,
                     "You know that it runs on none of the hosts that do not answer");
   command
       ->add_flag("--all", options->all,
                  "Each domain that an upgrade or a restore has fenced, on the host that has it")
-      ->excludes(name, keeper, disks, state);
+      ->excludes(name, keeper, disks, state, resume, discard);
   command->footer(
       "Use it when `gangway vm list` says so. Afterwards the domain runs on HOST, or `virsh "
       "start`\n"
-      "works there. A copy that the move had paused is ended, and the other end undefines its "
-      "own.\n"
+      "works there. The other end of the move ends and undefines its copy.\n"
+      "If the guest has run elsewhere since its pause, --resume corrupts its disks.\n"
       "If a disk must be named and is not, it prints the files that the move saved.\n"
       "raw:FILE or qcow2:FILE gives a file's format.");
   command = add(vm, "export-image", "Save an emulated guest's memory as of its last move, raw",

@@ -81,9 +81,11 @@ Trouble with_lost_keeper(const ClusterView& cluster, const proto::MoveRecord& mo
     return trouble;
   }
   const bool has_latest = ledger::is_returned(move) && has(move.domain().unsettled(), other);
-  const std::string advice =
-      has_latest ? fmt::format("run `gangway vm settle {} --on {}`", name, other)
-                 : advice_to_settle(trouble.domain, other, others, /*has_its_state=*/false);
+  const bool is_closed = other == move.destination() && cluster.records.cordoned(other);
+  const std::string advice = has_latest
+                                 ? fmt::format("run `gangway vm settle {} --on {}`", name, other)
+                                 : advice_to_settle(trouble.domain, is_closed ? "HOST" : other,
+                                                    others, /*has_its_state=*/false);
   trouble.text =
       trouble.is_down
           ? fmt::format("it went down with {0} in its move; if {0} will not return soon, {1}",

@@ -186,7 +186,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   const auto has_rebooted = [&] {
     return value_at(ledger_.hosts.all(), host).record.boot_id() != boot_id;
   };
-  if (!cluster.fencing.is_known_off(host) && co_await cluster.fencing.knock(host) &&
+  if (co_await cluster.fencing.knock(host) &&
       !co_await cluster.term.until(has_rebooted, kRecoveryWait)) {
     throw Error(Error::kConflict,
                 "{} is not off: its address answers, although its daemon does not", host);

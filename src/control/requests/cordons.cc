@@ -35,21 +35,27 @@ std::optional<int64_t> reopening_after(const proto::PlaceRecord& place,
   return end == place.reopened_after().end() ? std::nullopt : std::optional(*end);
 }
 
+std::string why_others_may_switch_off(const Records& records, const std::string& host,
+                                      const std::string& holder) {
+  std::string why = why_going_down(records, records.rack_of(host));
+  if (!why.empty() || !records.may_be_switched_off(host)) return why;
+  for (const std::string& place : {host, records.rack_of(host)}) {
+    const auto others = ledger::other_holders(records.place(place), holder);
+    if (others.empty()) continue;
+    return fmt::format(
+        "no definition can enter or leave {0}, since {1} may be switching it off; they "
+        "can give this command, or first run `gangway uncordon {0}`",
+        place, fmt::join(others, " and "));
+  }
+  return "";
+}
+
 void check_may_move_definitions(const Records& records, const proto::DrainRecord& drain,
                                 const std::string& holder) {
   if (!drain.moves_definitions()) return;
   for (const std::string& host : records.hosts_in(drain)) {
-    const std::string why = why_going_down(records, records.rack_of(host));
+    const std::string why = why_others_may_switch_off(records, host, holder);
     if (!why.empty()) throw Error(Error::kConflict, "{}", why);
-    if (!records.may_be_switched_off(host)) continue;
-    for (const std::string& place : {host, records.rack_of(host)}) {
-      const auto others = ledger::other_holders(records.place(place), holder);
-      if (others.empty()) continue;
-      throw Error(Error::kConflict,
-                  "no definition can be moved from {0}, since {1} may be switching it off; they "
-                  "can give this command, or first run `gangway uncordon {0}`",
-                  place, fmt::join(others, " and "));
-    }
   }
 }
 

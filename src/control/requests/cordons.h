@@ -23,6 +23,10 @@ void stage_cordons_for_repeat(const Records& records, etcd::Transaction& to, con
 std::optional<int64_t> reopening_after(const proto::PlaceRecord& place,
                                        const proto::DrainRecord& drain);
 
+// Empty unless a roll, or somebody other than `holder`, may have been told that the host is safe.
+std::string why_others_may_switch_off(const Records& records, const std::string& host,
+                                      const std::string& holder);
+
 // Throws Error::kConflict if a new drain would move definitions from a host that somebody else may
 // have been told is safe to switch off.
 void check_may_move_definitions(const Records& records, const proto::DrainRecord& drain,

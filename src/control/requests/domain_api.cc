@@ -100,7 +100,17 @@ Task<proto::SavedDomain> DomainApi::saved(std::string name) {
 
 Task<api::SettledVm> DomainApi::settle(api::SettleVm request, std::string actor) {
   const auto reconciler = co_await coordinator_.informed_reconciler();
-  co_return co_await settle_domain(reconciler->cluster, std::move(request), std::move(actor));
+  co_return co_await settle_domain(reconciler->cluster, request, PausedCopy::kKeep, actor);
+}
+
+Task<api::SettledVm> DomainApi::resume(api::SettleVm request, std::string actor) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  co_return co_await settle_domain(reconciler->cluster, request, PausedCopy::kResume, actor);
+}
+
+Task<api::SettledVm> DomainApi::discard(api::SettleVm request, std::string actor) {
+  const auto reconciler = co_await coordinator_.informed_reconciler();
+  co_return co_await settle_domain(reconciler->cluster, request, PausedCopy::kDiscard, actor);
 }
 
 Task<api::SettledVms> DomainApi::settle_all(api::SettleAllVms request, std::string actor) {

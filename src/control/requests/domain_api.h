@@ -20,6 +20,8 @@ class DomainApi {
   Task<proto::SavedDomain> saved(std::string name);
   // As in settle.h.
   Task<api::SettledVm> settle(api::SettleVm request, std::string actor);
+  Task<api::SettledVm> resume(api::SettleVm request, std::string actor);
+  Task<api::SettledVm> discard(api::SettleVm request, std::string actor);
   Task<api::SettledVms> settle_all(api::SettleAllVms request, std::string actor);
 
  private:

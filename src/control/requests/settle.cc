@@ -89,7 +89,8 @@ std::string plain_keeper(const Moves& moves, const std::string& uuid, const Host
 
 }  // namespace
 
-Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, std::string actor) {
+Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, PausedCopy paused,
+                                   std::string actor) {
   const std::string& name = request.name();
   const std::string& keeper = request.host();
   check_name("a guest", name);
@@ -131,10 +132,14 @@ Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, 
         reopen_last_move(cluster, request, uuid, survey.of(keeper).listing->domains.contains(uuid));
   if (!moves.empty()) {
     Settlement settlement{cluster, request, survey, boots, uuid, moves};
+    settlement.is_discarded = paused == PausedCopy::kDiscard;
     settlement.check_former_keepers();
     settlement.check_no_rival();
+    if (paused == PausedCopy::kResume) settlement.vouch_for_paused_copy();
     co_await settlement.check_storage();
     co_await settlement.check_keeper();
+    settlement.check_cordons(actor);
+    settlement.check_no_copy_in_doubt();  // last, since its advice cannot be undone
     co_await settlement.write(actor);
   }
   const auto is_done = [&] { return unsettled_on(cluster.records, keeper, uuid).empty(); };

@@ -8,9 +8,13 @@
 
 namespace gangway::control {
 
+// What becomes of a copy that a move has paused at its source, if that move's outcome is lost.
+enum class PausedCopy { kKeep, kResume, kDiscard };
+
 // Returns once the domain can be started on that host. Throws Error::kConflict if another host may
 // run it or could start it.
-Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, std::string actor);
+Task<api::SettledVm> settle_domain(ClusterView& cluster, api::SettleVm request, PausedCopy paused,
+                                   std::string actor);
 Task<api::SettledVms> settle_unknown_moves(ClusterView& cluster, api::SettleAllVms request,
                                            std::string actor);
 

@@ -1,6 +1,7 @@
 #include "control/requests/settlement.h"
 
 #include "base/names.h"
+#include "control/requests/cordons.h"
 #include "control/requests/domain_api.h"
 #include "control/requests/keepers_files.h"
 #include "control/requests/saved_domains.h"
@@ -55,8 +56,17 @@ const proto::Inventory::Fence* Settlement::file_on(const std::string& host,
   return file != nullptr && file->move() == move.id() ? file : nullptr;
 }
 
+bool Settlement::is_paused_at_source(const UnsettledMove& move) const {
+  const std::string& source = move.record.source();
+  const proto::Inventory::Fence* file = file_on(source, move.record);
+  return file != nullptr && !file->runs() && !ledger::is_of_upgrade(move.record) &&
+         survey.of(source).listing->has_process_of(uuid);
+}
+
 // Whether the host is a source that has paused the guest, which has not run anywhere since.
 bool Settlement::holds_only_copy(const std::string& host) const {
+  if (is_discarded) return false;
+  if (is_vouched_for && host == keeper) return true;
   const auto has_not_arrived = [&](const UnsettledMove& move) {
     const proto::MoveRecord& record = move.record;
     // An earlier request has found that, or an abort has outlasted `store accept`.
@@ -122,7 +132,7 @@ void Settlement::check_no_rival() const {
     if (source == keeper || !holders.running.empty() || !holds_only_copy(source)) continue;
     throw Error(Error::kConflict,
                 "{0} is paused on {1}, and has run nowhere else since; settle it on {1}, which "
-                "resumes it, or first `virsh destroy` it there",
+                "resumes it, or end it with --discard",
                 name, source);
   }
   // `virsh migrate` leaves a definition behind. That is no rival of the host that runs the domain,
@@ -147,6 +157,44 @@ void Settlement::check_no_rival() const {
         "{} may run on a host that does not answer ({:.200}). Bring that back, or confirm it "
         "off. If you know that it does not run there, add --ignore-silent-hosts",
         name, listed(others.silent));
+  }
+}
+
+// A host that runs the domain, or has yet to settle it, has not been called safe.
+void Settlement::check_cordons(const std::string& actor) const {
+  if (listing.has_process_of(uuid) || fence_of(listing, uuid) != nullptr) return;
+  const std::string why = why_others_may_switch_off(cluster.records, keeper, actor);
+  if (!why.empty()) throw Error(Error::kConflict, "name another host than {}: {}", keeper, why);
+}
+
+// The administrator's word replaces only an outcome that is lost. check_no_rival() comes before it,
+// so a destination that has kept the domain speaks against that word.
+void Settlement::vouch_for_paused_copy() {
+  if (holders.running.contains(keeper) || holds_only_copy(keeper)) return;
+  for (const UnsettledMove& move : moves) {
+    if (move.kind != kUnknown || move.record.outcome() == proto::MoveRecord::COMMITTED)
+      throw Error(Error::kConflict, "the store knows how the move of {} ended; leave out --resume",
+                  name);
+    if (move.record.source() != keeper || !is_paused_at_source(move))
+      throw Error(Error::kConflict,
+                  "the move of {} from {} has left no paused copy on {}; leave out --resume", name,
+                  move.record.source(), keeper);
+  }
+  is_vouched_for = true;
+}
+
+// Such a copy has the guest's only memory if its move was aborted, and would corrupt the disks if
+// the guest has run since. A destination that has tidied up looks the same in both cases.
+void Settlement::check_no_copy_in_doubt() const {
+  if (is_discarded || !holders.running.empty()) return;
+  for (const UnsettledMove& move : moves) {
+    const std::string& source = move.record.source();
+    if (move.kind != kUnknown || !is_paused_at_source(move) || holds_only_copy(source)) continue;
+    throw Error(Error::kConflict,
+                "{0} is paused on {1}, and may have run on {2} since. If the log of {2} says "
+                "\"move {3} was aborted\", settle it on {1} with --resume. Otherwise that can "
+                "corrupt its disks: add --discard, which ends the paused copy",
+                name, source, move.record.destination(), ledger::move_name(move.record.id()));
   }
 }
 
@@ -308,7 +356,8 @@ Task<> Settlement::write(std::string actor) {
     ledger.hosts.expect(verdicts, host, ledger.hosts.revision(host));
     is_current &= value_at(ledger.hosts.all(), host).record.boot_id() == value_at(boots, host);
   }
-  const Event event{actor, "settle", name, moves.back().record.gang(), "is to stay on " + keeper};
+  const Event event{actor, "settle", name, moves.back().record.gang(),
+                    (is_vouched_for ? "is to be resumed on " : "is to stay on ") + keeper};
   if (!is_current || !co_await cluster.term.write(std::move(verdicts), event))
     throw Error(Error::kUnknown, "the move of {} has just changed; try again", name);
   for (const UnsettledMove& move : moves)

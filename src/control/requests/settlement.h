@@ -25,12 +25,16 @@ Holders holders_but_spares(const std::string& uuid, const HostSurvey& survey, co
 struct Settlement {
   const proto::Inventory::Fence* file_on(const std::string& host,
                                          const proto::MoveRecord& move) const;
+  bool is_paused_at_source(const UnsettledMove& move) const;
   bool holds_only_copy(const std::string& host) const;
   bool has_latest_definition() const;
   std::string last_host_after(const UnsettledMove& move) const;
   proto::DefineDomain::State state_to_require() const;
   void check_former_keepers() const;
   void check_no_rival() const;
+  void check_cordons(const std::string& actor) const;
+  void vouch_for_paused_copy();
+  void check_no_copy_in_doubt() const;
   Task<> check_no_later_definition();
   Task<> check_storage();
   Task<> check_definition_lasts();
@@ -48,6 +52,8 @@ struct Settlement {
   const Listing& listing = *survey.of(keeper).listing;
   const Holders holders = holders_but_spares(uuid, survey, moves);
   proto::DefineDomain order{};
+  bool is_vouched_for = false;  // the keeper's paused copy
+  bool is_discarded = false;    // any source's
 };
 
 }  // namespace gangway::control

@@ -30,13 +30,16 @@ def case(lab):
     wait_for(lambda: site.accept() if site.disputing() else "vm settle" in str(lab.vms()), 60)
     fleet.wait_until_live()
 
-    done = site.show("vm", "settle", "db", "--on", SOURCE)
+    done = site.show("vm", "settle", "db", "--on", SOURCE, "--discard")
     if done.returncode == 0:
         if IS_CONTROL:
             return "db is settled"
         raise Bug("db is settled, with the TPM that it had before its last run")
     assert not IS_CONTROL and "may be older" in done.stderr, "refused for another reason"
-    assert site.show("vm", "settle", "db", "--on", SOURCE, "--accept-state").returncode == 0
+    assert (
+        site.show("vm", "settle", "db", "--on", SOURCE, "--discard", "--accept-state").returncode
+        == 0
+    )
     return "db gets the source's TPM only on the administrator's word"
 
 

@@ -48,8 +48,8 @@ def case(lab):
     confirm_off(lab, destination)
     assert fleet.copy(SOURCE, "db").state == "paused"
     wait_for(lambda: "vm settle db" in site.gangway("vm", "list").stdout)
-    if site.show("vm", "settle", "db", "--on", SOURCE).returncode != 0:
-        site.show("vm", "settle", "db", "--on", SOURCE, "--disk", f"vda={image}")
+    if site.show("vm", "settle", "db", "--on", SOURCE, "--discard").returncode != 0:
+        site.show("vm", "settle", "db", "--on", SOURCE, "--discard", "--disk", f"vda={image}")
     if str(image) not in fleet.domain(SOURCE, "db").XMLDesc():
         site.show("events", "--limit", "3")
         raise Bug(f"the definition on {SOURCE} has lost its disk")

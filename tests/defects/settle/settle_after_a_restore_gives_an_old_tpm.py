@@ -36,7 +36,7 @@ def case(lab):
     wait_for(lambda: site.accept() if site.disputing() else "vm settle" in str(lab.vms()), 60)
     fleet.wait_until_live()
 
-    done = site.show("vm", "settle", "db", "--on", THIRD)
+    done = site.show("vm", "settle", "db", "--on", THIRD, "--discard")
     if done.returncode != 0:
         assert not IS_CONTROL and "may be older" in done.stderr, "refused for another reason"
         return "`vm settle` refuses an older TPM"

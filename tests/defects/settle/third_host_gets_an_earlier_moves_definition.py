@@ -43,7 +43,7 @@ def case(lab):
     wait_for(lambda: "vm settle db" in site.gangway("vm", "list").stdout)
     site.show("vm", "list")
     (third,) = set(fleet.uris) - {SOURCE}
-    settle = "vm", "settle", "db", "--on", third
+    settle = "vm", "settle", "db", "--on", third, "--discard"
     if site.show(*settle).returncode and site.show(*settle, "--disk", f"vda={image}").returncode:
         assert not IS_CONTROL
         return "`vm settle` refuses that host"

@@ -44,9 +44,9 @@ def case(lab):
     confirm_off(lab, destination)
     assert fleet.copy(SOURCE, "db").state == "paused"
     wait_for(lambda: "vm settle db" in site.gangway("vm", "list").stdout)
-    settle = site.show("vm", "settle", "db", "--on", SOURCE)
+    settle = site.show("vm", "settle", "db", "--on", SOURCE, "--discard")
     if f"run `gangway vm settle db --on {SOURCE}`" in settle.stderr:
-        assert site.show("vm", "settle", "db", "--on", SOURCE).stderr == settle.stderr
+        assert site.show("vm", "settle", "db", "--on", SOURCE, "--discard").stderr == settle.stderr
         raise Bug(f"the command only advises itself, and db stays {fleet.copy(SOURCE, 'db').state}")
     return f"libvirt has {fleet.copies('db')}"
 

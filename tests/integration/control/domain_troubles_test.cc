@@ -182,11 +182,70 @@ TEST_F(DomainsTest, AnAdministratorSettlesAMoveThatTheStoreDoesNotKnow) {
                 ElementsAre(HasSubstr("vm settle")));
     EXPECT_EQ(co_await failure_of(settle_on(kThird)), Error::kNotFound) << "nothing is saved";
     racks_->start_domain(kSource, "web", 1, kGuest);  // a paused copy
+    for (const std::string& host : {kSource, kDestination})
+      EXPECT_EQ(co_await failure_of(settle_on(host)), Error::kConflict) << "it may be the only one";
+    co_await fence_both_ends();  // as after `virsh destroy`
     for (int repeat = 0; repeat < 2; ++repeat)
       EXPECT_FALSE((co_await settle_on(kDestination)).active());
     EXPECT_THAT(racks_->libvirt(kDestination).fences, IsEmpty());
     EXPECT_EQ(racks_->libvirt(kDestination).domains.size(), 1);
     co_await eventually([&] { return racks_->libvirt(kSource).domains.empty(); });
+    EXPECT_EQ(events("settle"), 1);
+  });
+}
+
+TEST_F(DomainsTest, APausedCopyIsResumedOnRequestUnlessItsDestinationHasKeptTheDomain) {
+  test([&]() -> Task<> {
+    const auto resume_on = [&](const std::string& host) {
+      api::SettleVm request;
+      request.set_name("web");
+      request.set_host(host);
+      return DomainApi(coordinator()).resume(request, "ada");
+    };
+    co_await racks_->listen_for_settle(kSource);
+    co_await coordinator().catch_up();
+    co_await fence_both_ends();
+    EXPECT_EQ(co_await failure_of(resume_on(kSource)), Error::kConflict) << "it is shut off";
+    racks_->start_domain(kSource, "web", 1, kGuest);
+    EXPECT_EQ(co_await failure_of(resume_on(kDestination)), Error::kConflict);
+    racks_->libvirt(kDestination).fences.clear();
+    EXPECT_EQ(co_await failure_of(resume_on(kSource)), Error::kConflict);
+    EXPECT_THAT(control_->ledger.moves.all(), IsEmpty());
+    racks_->libvirt(kDestination).domains.clear();
+    for (int repeat = 0; repeat < 2; ++repeat) EXPECT_TRUE((co_await resume_on(kSource)).active());
+    EXPECT_FALSE(control_->ledger.moves.all().begin()->second.record.domain().is_shut_off());
+  });
+}
+
+TEST_F(DomainsTest, ARequestWhoseSurveyIsOvertakenDoesNotSettleTheDomainAgain) {
+  test([&]() -> Task<> {
+    for (const std::string& host : {kSource, kDestination})
+      co_await racks_->listen_for_settle(host);
+    co_await coordinator().catch_up();
+    co_await fence_both_ends();
+    Names delayed;
+    int waiting = 0;
+    bool is_settled = false;
+    racks_->delay_answer = [&](std::string host) -> Task<> {
+      if (delayed.size() == 3) co_return;
+      delayed.insert(host);
+      ++waiting;
+      co_await eventually([&] { return is_settled; });
+      --waiting;
+    };
+    co_await for_each_index(2, 2, [&](size_t i) -> Task<> {
+      if (i == 0) {
+        EXPECT_EQ(co_await failure_of(settle_on(kDestination)), Error::kConflict);
+        co_return;
+      }
+      co_await eventually([&] { return delayed.size() == 3; });
+      co_await settle_on(kSource);
+      co_await eventually([&] { return cluster().records.unsettled_hosts().empty(); });
+      is_settled = true;
+    });
+    co_await eventually([&] { return waiting == 0; });
+    racks_->delay_answer = nullptr;
+    EXPECT_EQ(racks_->libvirt(kSource).domains.size(), 1);
     EXPECT_EQ(events("settle"), 1);
   });
 }

@@ -27,6 +27,7 @@ from .finisher import Finisher
 from .gate import Gate
 from .notes import Notes
 from .orders import WaitingOrders
+from .ports import free_ports
 from .records import Records, settle
 
 CONF.register_opt(
@@ -93,15 +94,18 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
         manager._init_instance = init_unless_moving
         manager._do_live_migration = functools.partial(self._migrate, manager._do_live_migration)
-        gate = Gate(manager, self._is_moving, self._end_moves, self._refuse_to_leave, waiting)
+        gate = Gate(
+            manager, agent, self._is_moving, self._end_moves, self._refuse_to_leave, waiting
+        )
         gate.install()
+        self._busy = gate.busy
         self._admission.guard_arrivals()
         peers.answer_questions(manager)
         for each in self._departures:
             utils.spawn(self._once_started, self._resume, each, each in noted, init_instance)
         for note, order in orders.items():
             utils.spawn(self._once_started, gate.take_up, note, order)
-        utils.spawn(Finisher(manager, agent).poll, self._host.get_hostname())
+        utils.spawn(Finisher(manager, agent).poll, self._host.get_hostname(), gate.report_busy)
 
     def _once_started(self, work: Callable[..., None], *arguments: object) -> None:
         while not self._has_started():
@@ -147,7 +151,11 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
             return novas_own(context, dest, instance, block_migration, migration, data)
         claim = Claim(self._agent, instance.uuid, migration.uuid)
         self._migrating.add(claim)
+        # Nova starts a migration while a volume or a port is being attached or detached.
+        is_busy = instance.uuid in self._busy
         try:
+            if is_busy:
+                raise exception.MigrationError(reason="an earlier order is still under way")
             novas_own(context, dest, instance, block_migration, migration, data)
         except Exception:
             if claim not in self._migrating:  # it was Nova's own after all
@@ -157,6 +165,8 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
                 f"settle the records of {instance.uuid}",
                 lambda: settle(self._manager, instance.uuid, migration.uuid, "error"),
             )
+            if is_busy:  # the conductor has bound a port that may have been detached since
+                persist(f"free the ports of {instance.uuid}", lambda: free_ports([dest]))
             self._spend(claim)
             raise
         finally:
@@ -178,7 +188,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         try:
             if is_claimed := departure.claim.bind(dest, instance.uuid in self._spent):
                 instance.refresh()
-                if instance.task_state != task_states.MIGRATING:
+                if instance.task_state != task_states.MIGRATING or instance.uuid in self._busy:
                     raise exception.MigrationError(
                         reason="another order came while it was prepared"
                     )
@@ -265,12 +275,13 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
 
     # ---- Orders that cross a move
 
-    def _end_moves(self, uuid: str) -> bool:
+    def _end_moves(self, uuid: str, aborts: bool) -> bool:
         """Returns once Nova's records agree with their outcomes, and says whether there were any."""
-        self._lost_tasks.pop(uuid, None)
+        if aborts:
+            self._lost_tasks.pop(uuid, None)
         was_moving = self._is_moving(uuid)
         while self._is_moving(uuid):
-            for departure in self._departures_of(uuid):
+            for departure in self._departures_of(uuid) if aborts else ():
                 with contextlib.suppress(AgentError):  # the migration may end without gangwayd
                     departure.claim.try_to_abort()
             time.sleep(_POLL_SECONDS)

@@ -29,11 +29,12 @@ class Finisher:
         self._finishing: set[str] = set()
         self._adopted: set[str] = set()  # only saves repeating their repair
 
-    def poll(self, node: str) -> None:
+    def poll(self, node: str, report_busy: Callable[[], bool]) -> None:
         limit = CONF.max_concurrent_live_migrations
         about = {"host": CONF.host, "node": node, "max_concurrent_live_migrations": limit}
         for count in itertools.count():
             reply = persist("poll", lambda: self._agent.call("poll", version=VERSION, **about))
+            report_busy()
             for order in reply["finish"]:
                 self._begin(self._finish, order["instance"], order["migration"], order["outcome"])
             for uuid in reply.get("deleted", ()):

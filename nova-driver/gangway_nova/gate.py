@@ -5,18 +5,22 @@ An order waits here before it takes Nova's lock of its instance, which the end o
 
 import functools
 import logging
+import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from nova import context as contexts
 from nova import exception, objects
 from nova.compute.manager import ComputeManager
 
-from . import entries, history, peers
-from .agent import persist
+from . import entries, events, history, peers
+from .agent import Agent, AgentError, persist
 from .orders import Order, WaitingOrders
 from .records import Records, settle
+
+_SCHEDULERS_SECONDS = 60  # from a claim until its migration comes here; Nova's default timeout
+_LOOK_SECONDS = 0.2
 
 _log = logging.getLogger(__name__)
 
@@ -33,13 +37,16 @@ class _Order(Order):
 @dataclass(frozen=True)
 class Gate:
     manager: ComputeManager
+    agent: Agent
     is_moving: Callable[[str], bool]
-    end_moves: Callable[[str], bool]  # returns whether the instance had any
+    end_moves: Callable[[str, bool], bool]  # may abort them; returns whether there were any
     refuse_second_copy: Callable[[objects.Instance], None]
     waiting: WaitingOrders
+    busy: list[str] = field(default_factory=list)  # the instance of each order that waits or runs
 
     def install(self) -> None:
-        for name in entries.ORDERS + entries.CALLS:
+        events.install(self.manager, self.is_moving)
+        for name in [*entries.ORDERS, *entries.CALLS, events.ORDER]:
             self._guard(name, self._follow_guest)
         for name in entries.UNDOINGS:
             self._guard(name, self._undo)
@@ -55,16 +62,36 @@ class Gate:
         noted = _Order(order.name, order.context, order.arguments, entry, note)
         if order.name == "live_migration":
             self._begin_migration(noted, instance)
-        elif not persist(f"check the order {order.name}", order.is_overtaken):
+        elif not persist(
+            f"check the order {order.name}", lambda: order.has_expired() or order.is_overtaken()
+        ):
             self._follow_guest(noted, instance)
         self.waiting.drop(note)
+
+    def report_busy(self) -> bool:
+        """Keeps Gangway from asking Nova to move those instances. Says whether gangwayd has heard."""
+        try:
+            self.agent.call("busy", instances=self.busy)
+        except AgentError:
+            return False
+        return True
+
+    def _keep_clear_of_scheduler(self, uuid: str) -> None:
+        """Nova puts an instance in ERROR if a port goes while its migration is being scheduled."""
+        deadline = time.monotonic() + _SCHEDULERS_SECONDS
+        if not self.report_busy():
+            return
+        while self.agent.has_claimed(uuid) and not self.is_moving(uuid):
+            if time.monotonic() > deadline:
+                return
+            time.sleep(_LOOK_SECONDS)
 
     def _wait(self, order: _Order, instance: objects.Instance) -> bool:
         """Returns once the instance's moves have ended, and says whether there were any."""
         note = order.note
         if not note and order.name not in entries.CALLS and self.is_moving(instance.uuid):
             note = self.waiting.add(order)
-        was_moving = self.end_moves(instance.uuid)
+        was_moving = self.end_moves(instance.uuid, order.name != events.ORDER)
         if note:
             self.waiting.drop(note)
         return was_moving or bool(note)
@@ -81,8 +108,17 @@ class Gate:
         setattr(self.manager, name, guarded)
 
     def _follow_guest(self, order: _Order, instance: objects.Instance) -> Any:
+        self.busy.append(instance.uuid)
+        try:
+            return self._deliver(order, instance)
+        finally:
+            self.busy.remove(instance.uuid)
+
+    def _deliver(self, order: _Order, instance: objects.Instance) -> Any:
         if instance.host != self.manager.host or order.arguments.get("recreate"):
             return order.carry_out()  # an evacuation, which Driver checks
+        if order.name == "detach_interface":
+            self._keep_clear_of_scheduler(instance.uuid)
         was_moving = self._wait(order, instance)
         now = history.find_instance(order.context, instance.uuid)
         if not now or not now.host or (now.host == instance.host and not was_moving):

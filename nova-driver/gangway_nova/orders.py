@@ -10,10 +10,13 @@ from typing import Any
 from nova import context as contexts
 from nova.objects.base import NovaObjectSerializer
 from oslo_serialization import jsonutils
+from oslo_utils import timeutils
 
-from . import history
+from . import entries, history
 from .departure import logging_failure
 from .notes import Notes
+
+_RESTART_SECONDS = 60  # after which Nova takes a silent nova-compute for dead, by default
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,15 @@ class Order:
         if not now or history.evacuations(instance_uuid=then.uuid):
             return True
         return now.launched_at != then.launched_at or then.task_state not in (None, now.task_state)
+
+    def has_expired(self) -> bool:
+        """Whether its move ended long ago. The owner has then seen it fail, and used the guest."""
+        then = self.arguments["instance"]
+        return self.name in entries.PERISHABLE and all(
+            each.status not in history.UNFINISHED
+            and timeutils.is_older_than(each.updated_at or each.created_at, _RESTART_SECONDS)
+            for each in history.find_migrations(instance_uuid=then.uuid, source_compute=then.host)
+        )
 
 
 @dataclass(frozen=True)

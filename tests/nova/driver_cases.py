@@ -2,12 +2,14 @@
 
 import threading
 from datetime import datetime
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import ANY, MagicMock
 
 import pytest
 from gangway_nova import entries
 from nova import exception, objects
+from nova.network.model import VIF, NetworkInfo
 from small_nova import PATIENCE, SmallNova, database, in_background
 
 ALLOWED = {"allowed": True, "reason": ""}
@@ -59,6 +61,82 @@ def test_a_rebuild_and_the_end_of_a_move_do_not_wait_for_each_other(nova):
     assert order_in_mid_move(nova, "rebuild_instance", "cancelled", "rebuilding") == "cancelled"
     nova.own.rebuild_instance.assert_called_once()
     assert nova.neutron.bindings == {"here": "ACTIVE"}
+
+
+def delete_port(nova, *more):
+    instance, ports = nova.instance(), NetworkInfo([VIF("kept"), VIF("deleted")])
+    instance.info_cache = objects.InstanceInfoCache(network_info=ports)
+    events = [
+        objects.InstanceExternalEvent(instance_uuid=nova.uuid, name=name, tag="deleted")
+        for name in ("network-vif-deleted", *more)
+    ]
+    nova.manager.external_instance_event(nova.context, instances=[instance], events=events)
+    return events
+
+
+def test_a_ports_deletion_follows_the_guest_and_delays_no_other_event(nova):
+    nova.neutron.bindings["there"] = "INACTIVE"
+    nova.start_with_note(nova.migration("running"))
+    _, plugged = delete_port(nova, "network-vif-plugged")
+    nova.own.external_instance_event.assert_called_once_with(ANY, ANY, [plugged])
+    nova.gangwayd = {"wait": {"state": "moved"}}
+    nova.run_spawned()
+    (context, name), sent = nova.queue.cast.call_args
+    getattr(nova.manager, name)(context, **sent)  # as its destination does
+    assert [call.args[2]["id"] for call in nova.own.detach_interface.mock_calls] == ["deleted"]
+
+
+def test_a_ports_deletion_is_left_to_nova_if_nothing_moves(nova):
+    nova.start()
+    delete_port(nova)
+    assert nova.own.external_instance_event.called and not nova.own.detach_interface.called
+
+
+def test_a_move_does_not_overtake_an_order_that_is_under_way(nova):
+    def migrate(context, instance):
+        with refused("still under way"):
+            nova.manager._do_live_migration(context, "there", instance, False, migration, None)
+
+    nova.start()
+    nova.claim.touch()
+    migration, nova.own.detach_interface.side_effect = nova.migration("queued"), migrate
+    nova.neutron.bindings = {"": "ACTIVE", "there": "INACTIVE"}
+    nova.neutron.port |= {"device_id": "", "device_owner": ""}
+    nova.manager.detach_interface(nova.context, instance=nova.change(task_state="migrating"))
+    assert (nova.status(migration), nova.instance().task_state) == ("error", None)
+    assert nova.neutron.bindings == {"": "ACTIVE"}
+
+
+def test_a_port_is_not_detached_while_nova_schedules_a_move(nova, monkeypatch):
+    def end_claim(seconds):
+        nova.own.detach_interface.assert_not_called()
+        nova.claim.unlink()
+
+    nova.start()
+    nova.claim.touch()
+    nova.gangwayd = {"busy": {}}
+    monkeypatch.setattr("gangway_nova.gate.time", SimpleNamespace(monotonic=int, sleep=end_claim))
+    nova.manager.detach_interface(nova.context, instance=nova.instance())
+    assert nova.own.detach_interface.called and not nova.claim.exists()
+
+
+def test_an_order_without_a_task_stops_a_move_that_is_being_prepared(nova):
+    nova.start()
+    nova.claim.touch()
+    migration, instance = nova.migration("running"), nova.change(task_state="migrating")
+    waits, orders = threading.Event(), []
+
+    def bind():
+        orders.append(in_background(nova.manager.attach_volume, nova.context, instance=instance))
+        return {"claimed": waits.wait(PATIENCE)}
+
+    nova.gangwayd = {"bind": bind, "abort": waits.set}
+    data = objects.LibvirtLiveMigrateData(migration=migration)
+    complete = partial(pytest.fail, source_bdms=objects.BlockDeviceMappingList())
+    nova.driver.live_migration(nova.context, instance, "there", complete, None, False, data)
+    orders[0].result(PATIENCE)
+    nova.own.libvirt.get_guest.assert_not_called()
+    assert nova.status(migration) == "failed" and nova.own.attach_volume.called
 
 
 @pytest.mark.parametrize("status, is_obeyed", [("error", False), ("accepted", True)])

@@ -7,7 +7,7 @@ from unittest.mock import ANY
 
 import pytest
 from nova import objects
-from small_nova import PATIENCE, SmallNova, Stuck, in_background
+from small_nova import PATIENCE, SmallNova, Stuck, database, in_background
 
 
 @pytest.fixture
@@ -84,6 +84,19 @@ def test_a_waiting_order_that_was_overtaken_is_dropped(nova, since):
     for call in list(nova.spawned):  # the move's own repair waits for an evacuation
         assert isinstance(in_background(*call).exception(PATIENCE), Stuck | None)
     nova.own.rebuild_instance.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    "status, year, is_passed_on",
+    [("completed", 2000, False), ("completed", 9000, True), ("running", 2000, True)],
+)
+def test_a_detachment_expires_once_its_move_is_long_over(nova, status, year, is_passed_on):
+    move = nova.migration("running")
+    restart_while_it_waits(nova, "detach_volume", None, move)
+    change = {"status": status, "updated_at": datetime(year, 1, 1)}
+    database.migration_update(nova.context, move.id, change)
+    end_move(nova, "moved")
+    assert nova.queue.cast.called == is_passed_on
 
 
 # ---- A request that outlives its claim

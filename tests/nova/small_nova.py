@@ -26,12 +26,13 @@ PATIENCE = 60
 OF_LIBVIRT = """
     init_host destroy power_off rescue _hard_reboot instance_exists migrate_disk_and_power_off
     post_live_migration post_live_migration_at_source delete_instance_files unplug_vifs
-    check_can_live_migrate_destination detach_volume _disconnect_volume
+    check_can_live_migrate_destination detach_volume _disconnect_volume detach_interface
 """.split()
 OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGINNINGS]
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
+    external_instance_event
 """.split()
 
 CONF([], default_config_files=[])
@@ -159,6 +160,7 @@ class SmallNova:
             vm_state="active",
             project_id="p",
             flavor=objects.Flavor(),
+            info_cache=objects.InstanceInfoCache(network_info="[]"),
         ).create()
 
     def _allocate(self, path, consumers, version):

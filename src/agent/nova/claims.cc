@@ -127,6 +127,8 @@ Task<> NovaClaims::open(NovaClaim claim) {
   if (host_.has_move_file(claim.uuid()) ||
       (earlier != nullptr && (!earlier->claim.migration().empty() || earlier->claim.id() == 0)))
     throw Error(Error::kConflict, "its host has not yet ended its last migration");
+  if (busy_.contains(claim.uuid()))
+    throw Error(Error::kConflict, "Nova is busy with it: its host is carrying out an order");
   claim.set_state(NovaClaim::OPEN);
   co_await store(claim);
   entries_[claim.uuid()] = {.claim = claim, .lapses = now() + kLifetime};
@@ -171,6 +173,12 @@ Task<> NovaClaims::end_if_withdrawn(std::string uuid) {
 }
 
 // ---- For the driver
+
+// The lock lets the driver find the file of each claim that was opened before this call.
+Task<> NovaClaims::set_busy(std::set<std::string> uuids) {
+  const Semaphore::Permit lock = co_await changing_.acquire();
+  busy_ = std::move(uuids);
+}
 
 // A claim that has been withdrawn is bound too. Nova's own migration would ignore the cap.
 Task<bool> NovaClaims::bind(std::string uuid, std::string migration, std::string nova_destination) {

@@ -35,6 +35,8 @@ class NovaClaims {
   Task<State> wait(std::string uuid, std::string migration, State seen, Time deadline);
   Task<> abort(std::string uuid, std::string migration);
   Task<> end(std::string uuid, std::string migration);
+  // These instances get no new claim. Nova has no task for attaching a volume or a port.
+  Task<> set_busy(std::set<std::string> uuids);
 
   // ---- For a move
 
@@ -76,6 +78,7 @@ class NovaClaims {
   const Path directory_;
   const Host host_;
   std::map<std::string, Entry> entries_;  // by UUID
+  std::set<std::string> busy_;
   Semaphore changing_;
   CondVar changed_;
 };

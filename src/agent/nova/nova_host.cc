@@ -164,6 +164,7 @@ Task<std::shared_ptr<void>> NovaHost::prepare_to_arrive(std::string uuid) {
 Task<Json> NovaHost::answer(Json call) {
   const std::string name = field(call, "call");
   if (name == "poll") return poll(std::move(call));
+  if (name == "busy") return note_busy(std::move(call));
   const std::string uuid = field(call, "instance");
   if (!ledger::is_uuid(uuid)) throw Error(Error::kInvalid, "the call's \"instance\" is no UUID");
   if (name == "may_arrive") return may_arrive(uuid);
@@ -224,6 +225,11 @@ Task<Json> NovaHost::poll(Json call) {
                       {"outcome", request.has_moved() ? "moved" : "stayed"}});
   }
   co_return Json{{"finish", finish}, {"deleted", deleted}};
+}
+
+Task<Json> NovaHost::note_busy(Json call) {
+  co_await claims_.set_busy(field<std::set<std::string>>(call, "instances"));
+  co_return Json::object();
 }
 
 Task<Json> NovaHost::may_arrive(std::string uuid) {

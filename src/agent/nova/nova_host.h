@@ -36,6 +36,7 @@ class NovaHost {
   Task<Json> answer(Json call);
   Task<Json> answer_about_migration(std::string name, std::string uuid, Json call);
   Task<Json> poll(Json call);
+  Task<Json> note_busy(Json call);
   Task<Json> may_arrive(std::string uuid);
   Task<Json> may_start(std::string uuid, Json host_in_nova);
   Task<> set_driver(proto::Inventory::Nova driver);

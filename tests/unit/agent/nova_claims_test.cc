@@ -65,6 +65,14 @@ TEST_F(NovaClaimsTest, IsBoundToOneMigrationAndOneDestination) {
   EXPECT_EQ(take()->destination_xml, "<there/>");
 }
 
+TEST_F(NovaClaimsTest, IsNotOpenedWhileItsInstanceHasAnOrder) {
+  result_of(claims_->set_busy({kUuid}));
+  EXPECT_EQ(tell(Change::OPEN), NovaClaim::OPEN);  // a repeat
+  EXPECT_THAT([&] { tell(Change::OPEN, 2); }, Fails(Error::kConflict, "Nova is busy with it"));
+  result_of(claims_->set_busy({}));
+  EXPECT_EQ(tell(Change::OPEN, 2), NovaClaim::OPEN);
+}
+
 TEST_F(NovaClaimsTest, TellsTheArrivalAndThenTheOutcomeOnceTheMoveFileHasGone) {
   prepare();
   take()->note_arrival();

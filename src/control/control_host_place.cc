@@ -21,10 +21,9 @@ bool has_housemate(const proto::ControlSettings& control, const std::string& hos
 }
 
 // One machine may have several addresses, but has one kernel. As in is_same_machine(), a trial on
-// loopback addresses is taken for several machines; so are containers that name different racks.
+// loopback addresses is taken for several machines.
 bool shares_a_kernel(const proto::ControlSettings& control, const proto::HostRecord& host) {
   if (control.address().starts_with("127.")) return false;
-  if (!control.rack().empty() && control.rack() != host.rack()) return false;
   return (!host.boot_id().empty() && control.boot_id() == host.boot_id()) ||
          has_housemate(control, host.name());
 }
@@ -96,11 +95,12 @@ bool is_control_host_in(const Records& records, const Names& racks, const Names&
                         const std::string& name, const std::string& address) {
   // A member may be given by a DNS name, and its control host by an IP address.
   const proto::ControlSettings& control = value_at(records.settings.all(), name).record;
-  const auto may_be_meant = [&](const std::string& rack) {
-    return !control.rack().empty() && records.hosts_in(control.rack()).empty() &&
-           may_be_one_rack(rack, control.rack());
+  const auto is_meant = [&](const std::string& rack) {
+    return control.rack() == rack ||
+           (!control.rack().empty() && records.hosts_in(control.rack()).empty() &&
+            may_be_one_rack(rack, control.rack()));
   };
-  return racks.contains(control.rack()) || std::ranges::any_of(racks, may_be_meant) ||
+  return std::ranges::any_of(racks, is_meant) ||
          std::ranges::any_of(hosts, [&](const std::string& host) {
            if (records.ledger.hosts.find(host) == nullptr) {  // it has been forgotten
              return host == name ||
@@ -108,10 +108,13 @@ bool is_control_host_in(const Records& records, const Names& racks, const Names&
            }
            const proto::HostRecord& record = *records.ledger.hosts.find(host);
            const std::string& own = record.address();
-           return host == name || shares_a_kernel(control, record) ||
-                  is_same_machine(address, own) || is_same_machine(control.address(), own) ||
-                  (control.rack() == records.rack_of(host) &&
-                   cannot_be_compared(control.address(), own));
+           // Containers on one kernel are taken for several machines if they name different racks.
+           const bool is_on_its_kernel =
+               shares_a_kernel(control, record) &&
+               (is_meant(record.rack()) || !is_known_place(records, control.rack()));
+           return host == name || is_on_its_kernel || is_same_machine(address, own) ||
+                  is_same_machine(control.address(), own) ||
+                  (cannot_be_compared(control.address(), own) && is_meant(record.rack()));
          });
 }
 

@@ -177,7 +177,7 @@ void add_start_options(CLI::App* command, Options& options) {
   add_value(command, "--ran", "RACK", options.ran,
             "Go on: this rack's command was cut off or failed, but its work is done");
   add_value(command, "--rerun", "RACK", options.rerun,
-            "Go on: this rack's command was cut off, has ended, and is to run again");
+            "Go on: this rack's command has ended, has left no reboot queued, and is to run again");
   add_limit_options(command, options);
   auto* stage_cap =
       add_value(command, "--stage-cap", "RATE", options.stage_cap,

@@ -30,6 +30,26 @@ void count_interrupted_work(const Records& records, const Roll& roll, Roll::Rack
   count_work(rack, goes_on ? std::min(unix_ms(), timeout) : roll.changed_unix_ms());
 }
 
+void check_may_run_again(const Records& records, Roll roll, const Roll::Rack& rack,
+                         const api::RollRequest& request) {
+  if (rack.step() != Roll::Rack::RUNNING || has(request.rerun(), rack.name())) return;
+  if (rack.failure().empty()) {
+    throw Error(Error::kConflict,
+                "roll {1} cannot know whether its command for {0} has ended. Make sure that it "
+                "has, and repeat this with `--ran {0}` if its work is done, or with `--rerun {0}`",
+                rack.name(), roll.id());
+  }
+  // If two runs each queued a reboot, the first would end the hold of both.
+  *roll.mutable_request()->mutable_no_reboot() = request.no_reboot();
+  if (const Names due = reboots_due(records, roll, rack); !due.empty()) {
+    throw Error(Error::kConflict,
+                "the failed command for {0} may have ordered a reboot of {1}. Wait for that, or "
+                "make sure that none is queued and repeat this with `--rerun {0}`, or give `--ran "
+                "{0}` if its work is done",
+                rack.name(), *due.begin());
+  }
+}
+
 bool has_had_runner(const Roll& roll, uint64_t runner) {
   return roll.request().runner() == runner || std::ranges::count(roll.former_runners(), runner) > 0;
 }

@@ -15,6 +15,10 @@ void count_work(api::Roll::Rack& rack, int64_t until_unix_ms = unix_ms());
 // Likewise, for a step that has lost its client. Only the time that it is known to have taken
 // counts.
 void count_interrupted_work(const Records& records, const api::Roll& roll, api::Roll::Rack& rack);
+// Throws Error::kConflict if an earlier run of the rack's command may yet act, and `request` does
+// not overrule that.
+void check_may_run_again(const Records& records, api::Roll roll, const api::Roll::Rack& rack,
+                         const api::RollRequest& request);
 bool has_had_runner(const api::Roll& roll, uint64_t runner);
 void replace_request(api::Roll& roll, const api::RollRequest& request);  // and its window
 api::DrainRequest drain_request_of(const Records& records, const api::Roll& roll);  // with no place

@@ -60,13 +60,8 @@ Task<> Roller::take_over(api::RollRequest request) {
     const bool has_failed = !rack.failure().empty();
     if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
       set_step(rack, Rack::BOOTING);
-    } else if (ledger::may_be_running(rack) && !has(request.rerun(), rack.name())) {
-      throw Error(
-          Error::kConflict,
-          "roll {1} cannot know whether its command for {0} has ended. Make sure that it "
-          "has, and repeat this with `--ran {0}` if its work is done, or with `--rerun {0}`",
-          rack.name(), roll_.id());
     } else if (rack.step() == Rack::DRAINED || rack.step() == Rack::RUNNING) {
+      check_may_run_again(cluster_.records, roll_, rack, request);
       set_step(rack, Rack::DRAINING);  // guests may have come since
     } else if (has_failed || rack.step() == Rack::BOOTING) {
       set_step(rack, rack.step());

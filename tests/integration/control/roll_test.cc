@@ -218,6 +218,8 @@ TEST_F(RollTest, ARebootStaysDueThroughAFailureARepeatAndACancellation) {
     co_await advance_to_the_end();
     EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
     request_.set_await_reboot(false);
+    EXPECT_EQ(co_await failure_of(start_client(std::vector(1, all_[0]))), Error::kConflict);
+    request_.add_rerun("r1");
     co_await start_client(std::vector(1, all_[0]));
     EXPECT_EQ(co_await failure_of(cordon("r1", false)), Error::kConflict);
     while (commands_.size() < 2) co_await advance();

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from verdicts.rules.answers import was_stopped
 from verdicts.rules.domains import domains_do_as_their_owners_say
 from verdicts.rules.drains import drains_end
 from verdicts.rules.places import is_on_hung_disks
@@ -184,3 +185,16 @@ def test_an_image_is_excused_only_if_every_replica_was_destroyed_at_once():
     assert destroyed()
     for fact in (dict(hosts=("a", "c")), dict(do="power-loss"), dict(gap=30), dict(commit=20)):
         assert not destroyed(**fact), fact
+
+
+@pytest.mark.parametrize(
+    "status, started, stopped, is_excused",
+    [(-15, 9.8, "a", True), (-15, 8, "a", False), (-15, 9.8, "b", False), (-6, 9.8, "a", False)],
+)
+def test_only_a_daemon_that_is_starting_may_die_of_sigterm(status, started, stopped, is_excused):
+    story = Story.__new__(Story)
+    story.faults = [
+        SimpleNamespace(do="kill", hosts=["a"], begin=5, end=started),
+        SimpleNamespace(do="stop", hosts=[stopped], begin=9.9, end=12),
+    ]
+    assert was_stopped(story, dict(ns=10e9, host="a", status=status)) == is_excused

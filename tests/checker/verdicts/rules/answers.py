@@ -157,9 +157,11 @@ def events_stand(s):
 
 
 def was_stopped(s, end):
-    """Whether that daemon ended with 0 because it was told to."""
-    at = end["ns"] / 1e9
-    return end["status"] == 0 and bool(s.struck(at, at, [end["host"]], ["stop"]))
+    """Whether that daemon ended with 0 because it was told to. One that has only just been started
+    may have no handler yet, and then dies of the recorder's SIGTERM itself."""
+    at, hosts = end["ns"] / 1e9, [end["host"]]
+    is_early = end["status"] == -15 and s.struck(at - 0.5, at, hosts, ["kill"])
+    return bool((end["status"] == 0 or is_early) and s.struck(at, at, hosts, ["stop"]))
 
 
 def answers_have_their_form(s):

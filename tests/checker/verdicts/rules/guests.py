@@ -45,13 +45,20 @@ def outcomes_stand(s):
     for drain, sightings in s.sightings.items():
         for call, change in unfounded_changes(sightings):
             yield "E11", call.end, f"{drain} had finished, and then {change}"
-        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains")
+        free = ("safe_to_switch_off", "not_safe_because", "inactive_domains", "stranded")
         fixed = lambda d: {k: v for k, v in without_figures(d).items() if k not in free}
         ended = [(c, fixed(d)) for c, d in sightings if d["state"] == "FINISHED"]
         for call, later in ended[1:]:
             if changed := [key for key in later if later[key] != ended[0][1][key]]:
                 yield "E11", call.end, f"{changed} of the finished drain {drain} changed"
                 break
+        # api.proto lets `stranded` follow a lost host, so only a fault of that host may change it.
+        whole = [(c, d) for c, d in sightings if d["state"] == "FINISHED"]
+        for (before, old), (call, new) in zip(whole, whole[1:]):
+            both = old.get("stranded", []) + new.get("stranded", [])
+            for each in (each for each in both if both.count(each) == 1):
+                if not s.struck(before.begin - 30, call.end, [each["source"]]):
+                    yield "E11", call.end, f"the finished drain {drain} changed its word on whether {each['guest']} is stranded"
     for guest, commits in s.commits.items():
         for move in commits:
             arrived = [

@@ -200,7 +200,7 @@ def test_a_cluster_is_upgraded_with_its_guests_running_and_hosts_off(lab, old):
             assert [each["version_mismatch"] for each in listed if each["name"] == host] == [True]
             upgrade(lab, host)
 
-    check_upgraded(fleet, protocol, before, processes, bring_back)
+    check_upgraded(fleet, protocol, before, processes, bring_back, is_confirmed=True)
     assert lab.log(EMULATED) == emulated and lab.vms()[EMULATED]["state"] == "running"
     if folder := os.environ.get("GANGWAY_STORED"):
         Path(folder, f"protocol-{protocol}.json").write_text(json.dumps(stored, indent=1) + "\n")

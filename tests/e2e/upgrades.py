@@ -73,7 +73,7 @@ def is_guarded(fleet, host, name):
     return fleet.copy(host, name).state == "shut off"
 
 
-def check_old_domains(fleet, protocol, active, bring_back):
+def check_old_domains(fleet, protocol, active, bring_back, is_confirmed):
     lab = fleet.lab
     for name in (*active, "waits", "manual", "taken", "failed"):
         assert f"<name>{name}</name>" in lab.gangway("vm", "definition", name).stdout
@@ -86,8 +86,16 @@ def check_old_domains(fleet, protocol, active, bring_back):
     # What an administrator does in place of a restart.
     lab.gangway("host", "confirm-off", OFF)
     taken = fleet.connection(HOME).defineXML(lab.gangway("vm", "definition", "taken").stdout)
-    assert LOST in lab.gangway("vm", "settle", "taken", "--on", HOME, status=1).stderr
-    lab.gangway("vm", "settle", "taken", "--on", HOME, "--ignore-silent-hosts")
+    settle = "vm", "settle", "taken", "--on", HOME
+    if is_confirmed:  # that still counts, so another host must be the silent one
+        lab.command("strike", "kill", OTHERS[0])
+        wait_for(lambda: f"({OTHERS[0]})" in lab.gangway(*settle, status=1).stderr)
+        lab.command("undo", "kill")
+        fleet.wait_until_live((HOME, *OTHERS))
+        lab.gangway(*settle)
+    else:
+        assert LOST in lab.gangway(*settle, status=1).stderr
+        lab.gangway(*settle, "--ignore-silent-hosts")
     taken.create()
 
     bring_back()
@@ -116,8 +124,11 @@ def check_unsettled_move(fleet, bring_back):
     fleet.domain(LOST, "left").create()
 
 
-def check_upgraded(fleet, protocol, before, processes, bring_back):
-    """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two."""
+def check_upgraded(fleet, protocol, before, processes, bring_back, is_confirmed=False):
+    """Once all hosts but LOST and OFF run the new daemons. `bring_back` upgrades those two.
+
+    `is_confirmed`: the store has the old release's `confirm-off` of LOST. The stored files lack it.
+    """
     lab = fleet.lab
     fleet.wait_until_live((HOME, *OTHERS))
     wait_for(lambda: move_files(lab) == (set() if protocol < 7 else {LOST}))
@@ -128,7 +139,7 @@ def check_upgraded(fleet, protocol, before, processes, bring_back):
     racks = json.loads(lab.gangway("status", "--json").stdout)["racks"]
     assert [int(rack["uplink"]["cap_bits_per_second"]) for rack in racks] == [400e6, 300e6]
     if protocol < 7:
-        check_old_domains(fleet, protocol, active, bring_back)
+        check_old_domains(fleet, protocol, active, bring_back, is_confirmed)
     else:
         check_unsettled_move(fleet, bring_back)
     assert processes_of(fleet).items() >= processes.items()

@@ -19,7 +19,7 @@ In `67402373` the handover held, and what followed a lost host did not. Independ
 
 | option | why not |
 |---|---|
-| Every rebooted keeper waits for all hosts | Some of a fleet are always silent, so every loss of power in a move would need an administrator |
+| Every rebooted keeper waits for all hosts | Some of a fleet are always silent, so every loss of power in a move would need an administrator. It was [adopted later](bugs/rebooted-host-starts-a-copy-beside-a-silent-host.md) all the same |
 | Only a keeper that was confirmed off asks | It would start a domain that an answering host runs |
 | A host that runs the domain wins by itself | One host's word would undefine another's domain |
 | Keep the search, only to suggest files | People paste suggestions, so the guest would still choose |

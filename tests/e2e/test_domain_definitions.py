@@ -11,7 +11,7 @@ import libvirt
 import pytest
 from domains import Fleet, disk, xml
 from gangway_lab import linux, tables
-from harness import execute, needs_root, paused_in_a_drain, wait_for
+from harness import etcdctl, execute, needs_root, paused_in_a_drain, wait_for
 from test_domain_arrivals import drain_held, keep_writers_out, start
 from test_wrong_store import (
     CONTROL,
@@ -253,3 +253,17 @@ def test_a_host_that_has_lost_its_data_does_not_destroy_a_namesake(lab):
     wait_for(lambda: fleet.running() == {"dns": B})
     lab.command("undo")
     wait_for(lambda: sorted(fleet.running().values()) == [A, B])
+
+
+@pytest.mark.known_issue
+@pytest.mark.slow
+@pytest.mark.xfail(reason="nothing removes a saved definition")
+def test_the_store_drops_the_definition_of_a_deleted_domain(lab):
+    fleet = Fleet(lab)
+    fleet.start("r01-h01", "web")
+    fleet.wait_until_listed({"web": "r01-h01"})
+    fleet.drain("r01")
+    domain = fleet.domain(fleet.wait_until_at_rest("web", Copy("running", True, False)), "web")
+    domain.destroy()
+    domain.undefine()
+    wait_for(lambda: not etcdctl(lab, "get", "--prefix", "--keys-only", "~/domains/").split(), 30)

@@ -4,6 +4,7 @@
 
 #include "ledger/rules/domain_moves.h"
 #include "ledger/rules/uncommitted.h"
+#include "ledger/rules/upgrade.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -85,6 +86,10 @@ Names hosts_against_start(const ClusterView& cluster, const proto::MoveRecord& m
                           const Holders& holders) {
   Holders others = holders.without({move.domain().keeper()});
   Names hosts = was_confirmed_off(cluster, move) ? others.all() : others.running;
+  hosts.merge(fenced_keepers(cluster, others));
+  hosts.erase(move.domain().keeper());
+  // In an upgrade the domain was not moving, and every host that awaits its own upgrade is silent.
+  if (!ledger::is_of_upgrade(move)) hosts.merge(others.silent);
   hosts.merge(others.just_left);
   hosts.merge(others.last_ran);
   // In the pause of another move, it runs on no host.

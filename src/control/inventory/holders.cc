@@ -18,8 +18,12 @@ Names fleet_of(const ClusterView& cluster) {
 void add(Holders& holders, const std::string& host, const Listing& listing,
          const std::string& uuid) {
   const proto::Inventory::Fence* fence = fence_of(listing, uuid);
-  if (listing.domains.contains(uuid) && (fence == nullptr || fence->runs()))
+  if (!listing.domains.contains(uuid)) return;
+  if (fence == nullptr || fence->runs()) {
     (listing.has_process_of(uuid) ? holders.running : holders.startable).insert(host);
+  } else {
+    holders.fenced[host] = fence->move();
+  }
 }
 
 }  // namespace
@@ -65,6 +69,16 @@ Holders holders_of(const std::string& uuid, const HostSurvey& survey) {
       holders.just_left.insert(host);
   }
   return holders;
+}
+
+Names fenced_keepers(const ClusterView& cluster, const Holders& holders) {
+  Names hosts;
+  for (const auto& [host, id] : holders.fenced) {
+    const proto::MoveRecord* move = cluster.ledger.moves.find(ledger::move_name(id));
+    if (move != nullptr && move->domain().keeper() == host && !holders.off.contains(host))
+      hosts.insert(host);
+  }
+  return hosts;
 }
 
 Holders LastSeen::holders_of(const std::string& uuid) {

@@ -5,7 +5,7 @@
 
 namespace gangway::control {
 
-// A host that has the domain only behind a move file, and does not run it, is in none of these.
+// A host that has the domain only behind a move file, and does not run it, is only in `fenced`.
 struct Holders {
   Names running;    // or others have paused it, or are starting it
   Names startable;  // it is shut off there
@@ -15,6 +15,7 @@ struct Holders {
   Names silent;    // also those whose answer has failed
   Names last_ran;  // only in LastSeen: those of them that ran it when they last answered
   Names off;       // they keep their definitions, and may start them when they return
+  std::map<std::string, uint64_t> fenced;  // by host: the move. The two functions ignore it
 
   Names all() const;
   Holders without(const Names& hosts) const;
@@ -29,8 +30,10 @@ Names unknown_hosts(const ClusterView& cluster);
 // Asks every host that may have a domain.
 Task<HostSurvey> survey_fleet(ClusterView& cluster);
 Holders holders_of(const std::string& uuid, const HostSurvey& survey);
+// Those of the fenced hosts that have won their moves, and so may yet start the domain.
+Names fenced_keepers(const ClusterView& cluster, const Holders& holders);
 
-// The same by the cached lists. That is only for advice, and for a reason to wait.
+// As holders_of(), by the cached lists. That is only for advice, and for a reason to wait.
 class LastSeen {
  public:
   explicit LastSeen(const ClusterView& cluster)

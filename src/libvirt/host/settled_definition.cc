@@ -104,7 +104,20 @@ void Settling::require_same_as_saved(const DomainHandle& own) const {
   if (!own || is_placeholder(virDomainGetName(own.get()))) return;
   const unsigned flags = (is_defined(own) ? VIR_DOMAIN_XML_INACTIVE : 0) | VIR_DOMAIN_XML_SECURE |
                          VIR_DOMAIN_XML_MIGRATABLE;
-  if (xml_of(own, flags) == unpack_xml(request.saved())) return;
+  const proto::SavedDomain& saved = request.saved();
+  if (xml_of(own, flags) == unpack_xml(saved)) {
+    // A destination gets these only after the handover.
+    if (is_arriving(virDomainGetName(own.get()))) return;
+    proto::SavedDomain here;
+    pack_checkpoints(own, here);
+    if (has_autostart(own) == saved.autostart() &&
+        unpack_checkpoints(here) == unpack_checkpoints(saved))
+      return;
+    throw Error(Error::kConflict,
+                "the store has another autostart or other checkpoints for {0} than {1} has, "
+                "perhaps from an earlier move; settle it on {1}",
+                guest, host);
+  }
   throw Error(Error::kConflict,
               "the store's definition of {0} differs from the one on {1}, and may be from an "
               "earlier move; settle it on {1}, "

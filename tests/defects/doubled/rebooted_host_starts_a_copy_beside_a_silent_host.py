@@ -2,9 +2,6 @@
 whose daemon is down. The source returns, and starts it too. In the control that daemon runs.
 """
 
-# Open: a host that was only away does not wait for silent hosts before it heeds an autostart.
-# Breaks: A5 H4
-
 from faults_lab import Bug, CONTROL, SOURCE, THIRD, boot, drain_held, is_live, last_error, run
 from faults_lab import runs_on, watch
 from domains import Fleet

@@ -33,6 +33,17 @@ proto::LibvirtDomain names_of(const DomainHost::Listed& listed) {
 void set_digest(DomainHost::Description& found) {
   constexpr size_t kRoomForDigestAndName = 96;
   proto::LibvirtDomain& domain = *found.definition.mutable_libvirt();
+  // Any text that is not UTF-8 would spoil the whole inventory. An Error's text is valid.
+  const auto as_utf8 = [](const std::string& text) {
+    return std::string(Error(Error::kFailed, "{}", text).what());
+  };
+  domain.set_obstacle(as_utf8(domain.obstacle()));
+  for (std::string& need : *domain.mutable_needs()) {
+    if (as_utf8(need) == need) continue;
+    need = as_utf8(need);
+    domain.set_obstacle(fmt::format("a file's name is not UTF-8, near `{:.200}`; rename that file",
+                                    need.substr(need.rfind('/') + 1)));
+  }
   if (found.definition.ByteSizeLong() + kRoomForDigestAndName > ledger::kMaxDefinitionBytes) {
     domain.clear_needs();
     domain.clear_seen();

@@ -19,12 +19,25 @@ constexpr int kMaxDepth = 256;  // as in libvirt's parser
 // cut a text in two, and hide a part of it from a check.
 void restore_owners_text(pugi::xml_node domain, std::string_view text) {
   constexpr std::array kParts{"metadata", "title", "description"};
-  if (std::ranges::none_of(kParts, [&](const char* part) { return !!domain.child(part); })) return;
+  constexpr char kSeenByGuest[] =
+      "sysinfo/*/entry|sysinfo/entry|devices/disk/serial|devices/disk/vendor|devices/disk/product";
+  pugi::xpath_node_set seen = domain.select_nodes(kSeenByGuest);
+  const auto is_blank = [](const pugi::xpath_node& each) { return !each.node().first_child(); };
+  if (std::ranges::none_of(seen, is_blank) &&
+      std::ranges::none_of(kParts, [&](const char* part) { return !!domain.child(part); }))
+    return;
   pugi::xml_document whole;
   if (!whole.load_buffer(
           text.data(), text.size(),
           pugi::parse_default | pugi::parse_comments | pugi::parse_pi | pugi::parse_ws_pcdata))
     return;
+  pugi::xpath_node_set originals = whole.child("domain").select_nodes(kSeenByGuest);
+  seen.sort();
+  originals.sort();
+  for (size_t i = 0; i < std::min(seen.size(), originals.size()); ++i) {
+    if (is_blank(seen[i]) && originals[i].node().text())
+      seen[i].node().text() = originals[i].node().child_value();
+  }
   for (const char* part : kParts) {
     const pugi::xml_node bare = domain.child(part);
     if (bare && domain.insert_copy_before(whole.child("domain").child(part), bare))

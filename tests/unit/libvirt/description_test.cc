@@ -28,6 +28,14 @@ TEST(Description, KeepsTheOwnersTextAndNoOtherComment) {
               testing::EndsWith(own + "<os/></domain>"));
 }
 
+TEST(Description, KeepsBlankTextsThatTheGuestSees) {
+  const std::string own =
+      "<sysinfo><system><entry>a</entry><entry/><entry> </entry></system></sysinfo>"
+      "<devices><disk><serial>  </serial></disk></devices>";
+  EXPECT_THAT(print_xml(domain_with(own + "<os> </os>").first_child()),
+              testing::EndsWith(own + "<os/></domain>"));
+}
+
 TEST(Description, HasTheNameSizeAndLabels) {
   const auto guest = read(labels("tenant='t' isolated='true' group='g'"));
   EXPECT_EQ(guest.libvirt().name(), "a & b");

@@ -60,11 +60,11 @@ groups:
         annotations:
           summary: "The moves of {{ $value }} domains wait for you. gangway vm list gives the command."
       - alert: GangwayGuestsUnknown
-        expr: gangway_guests{state="unknown"} > 0
+        expr: gangway_guests{state="unknown"} > 0 or (gangway_host_up == 1 and gangway_host_guests_unknown == 1)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Nobody can tell whether {{ $value }} guests run. See gangway vm list."
+          summary: "Nobody can tell whether some guests run. See gangway vm list and gangway host list."
       - alert: GangwayGuestsSlowToStart
         expr: gangway_guests{state=~"booting|restoring"} > 0
         for: 15m

@@ -30,6 +30,31 @@ bool is_down(const proto::GuestRecord& guest) {
          (guest.state() == State::STOPPED && !guest.has_uncommitted());
 }
 
+// Returns a guest that has come too near to this one's destination for their group, or nothing.
+// A move that is older than the group's rules goes on.
+std::string member_in_the_way(const ClusterView& cluster, const std::string& name,
+                              const proto::GuestRecord& guest) {
+  const Records& records = cluster.records;
+  const std::string &group = guest.definition().group(), &to = guest.move().destination();
+  if (records.groups.find(group) == nullptr || !cluster.is_exclusive(group) ||
+      records.groups.revision(group) > cluster.ledger.guests.revision(name))
+    return "";
+  for (const auto& [host, count] : records.hosts_of_group(group)) {
+    const bool is_near = cluster.wants_separate_racks(group)
+                             ? records.rack_of(host) == records.rack_of(to)
+                             : host == to;
+    const uint32_t own = host == to || host == guest.owner() ? 1 : 0;
+    if (!is_near || count <= own) continue;
+    for (const std::string& each : records.guests_of(host)) {
+      const proto::GuestRecord* other = records.guest(each);
+      if (each != name && other != nullptr && other->owner() == host &&
+          other->definition().group() == group)
+        return each;
+    }
+  }
+  return "";
+}
+
 }  // namespace
 
 void Recovery::step(const Changes& changes, const std::vector<const std::string*>& affected) {
@@ -156,6 +181,9 @@ Recovery::Again Recovery::check_move(const std::string& name, const proto::Guest
     if (cluster_.racks.unreachable(host))
       return abort(proto::MoveRecord::FAULT, host + " is unreachable");
   }
+  if (const std::string other = member_in_the_way(cluster_, name, guest); !other.empty())
+    return abort(proto::MoveRecord::NO_ROOM,
+                 other + ", of its group, has come too near to its destination");
 
   auto& since = cases_[name].unstarted_since;
   if (cluster_.racks.progress(cluster_.records.rack_of(guest.owner()), move.id()) != nullptr) {

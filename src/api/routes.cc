@@ -57,6 +57,8 @@ void Routes::fill(google::protobuf::Message& message, std::string_view pattern,
     for (const std::string& pair : split(request.target.substr(request.path().size() + 1), '&')) {
       const size_t equals = std::min(pair.find('='), pair.size());
       const std::string name = pair.substr(0, equals);
+      if (equals + 1 >= pair.size() && pattern.ends_with("/v1/vms"))  // it would stand for all
+        throw Error(Error::kInvalid, "the URL gives `{:.100}` no value", name);
       if (!fields.emplace(name, pair.substr(std::min(equals + 1, pair.size()))).second)
         throw Error(Error::kInvalid, "the URL gives `{:.100}` twice", name);
     }

@@ -60,6 +60,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
             )
         return json.loads(reply.body)
 
+    call("GET /v1/vms", query="?group=", status=400)
     call("PUT /v1/groups/{name}", {"max_moving": 1}, name="web")
     group = call("PATCH /v1/groups/{name}", {"separate_hosts": True}, name="web")
     assert group == {"name": "web", "separate_hosts": True, "max_moving": 1}

@@ -101,4 +101,4 @@ These come from the last testers and developers, by reading or from one sighting
 - A transient domain's mark may be 3 s late while an earlier look waits for the store.
 - A torn line in `issued.txt` may hide all later certificates from `certs revoke`. A `revoked.pem` that fails to load once may not be read again until it changes.
 - After a restore the events' numbers go back, so a follower may miss the new ones.
-- A post-copy `virsh migrate --dname` that takes over 5 s may raise `doubled`.
+- A post-copy `virsh migrate --dname` that takes over 5 s may raise `doubled`. One of 20 s has since been tried, on libvirt 9.0, and raised nothing: an arriving copy is not listed.

@@ -1,5 +1,6 @@
 #include "control/reserves.h"
 
+#include "control/control_host_place.h"
 #include "control/settings.h"
 #include "etcd/catch_up.h"
 #include "ledger/rules/reserve.h"
@@ -26,9 +27,11 @@ bool is_same_machine(std::string_view a, std::string_view b) {
 std::string rack_of_control_host(const Records& records, const std::string& name) {
   const proto::ControlSettings& control = value_at(records.settings.all(), name).record;
   if (!records.hosts_in(control.rack()).empty()) return control.rack();
-  for (const auto& [host, stored] : records.ledger.hosts.all()) {
-    if (host == name || is_same_machine(control.address(), stored.record.address()))
-      return stored.record.rack();
+  for (const auto& [rack, hosts] : records.racks()) {
+    if (is_control_host_in(records, {}, hosts, name, control.address())) return rack;
+  }
+  for (const auto& [rack, hosts] : records.racks()) {
+    if (is_control_host_in(records, {rack}, {}, name, control.address())) return rack;
   }
   return "";
 }

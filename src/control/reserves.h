@@ -37,7 +37,7 @@ class Reserves {
   std::map<std::string, uint64_t> control_hosts_;  // how many, by rack
 };
 
-// The rack that its configuration names, or else that of a host with its name or its IP address.
+// The rack that its configuration names, or else the first that is_control_host_in() allows.
 // Empty if it stands in none that has hosts.
 std::string rack_of_control_host(const Records& records, const std::string& name);
 

@@ -40,6 +40,19 @@ proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::Labe
   return labels;
 }
 
+// What a move has sent stays in its rack's index until the drain ends, and cannot be withdrawn.
+void check_no_pages_are_shared(const Records& records, const std::string& guest) {
+  for (const std::string& drain : records.open_drains()) {
+    for (const std::string& move : records.moves_of(drain)) {
+      if (records.ledger.moves.find(move)->guest() != guest) continue;
+      throw Error(Error::kConflict,
+                  "drain {} shares the pages that it has sent of {}; isolate it once that drain "
+                  "has ended, or cancel that first",
+                  drain, guest);
+    }
+  }
+}
+
 bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& labels) {
   if (guest == nullptr) return false;
   const proto::GuestDefinition& has = guest->definition();
@@ -68,6 +81,8 @@ Task<api::VmList> DomainApi::label(api::LabelVm request, std::string actor) {
   ClusterView& cluster = reconciler->cluster;
   const proto::GuestRecord& guest = existing(cluster.records, request.name());
   const proto::LabelDomain labels = check_labels(guest, request);
+  if (request.isolated() && !guest.definition().isolated())
+    check_no_pages_are_shared(cluster.records, request.name());
   const std::string host = guest.owner();
   co_await call_host(cluster, host, labels);
   // Drains go by the inventory, and the domain may have left that host unnoticed.

@@ -123,7 +123,6 @@ class Client {
  private:
   void note_answer(const nlohmann::json& header);
   Task<> find_leader();
-  Task<> await_room(size_t member, size_t bytes);
 
   std::vector<std::unique_ptr<Gateway>> members_;
   size_t own_ = 0;  // or the first, if none bears the certificate's name

@@ -1,9 +1,9 @@
 """A host leads its rack, and is to take a replica from a neighbour that is being drained. It copies
-nothing, and always says that the rack has just worked. The drain neither deposes it nor gives up.
+nothing, and always says that the rack has just worked. The drain deposes it, but gives up too late.
 With `control`, it claims no work.
 """
 
-# Open: the watchdog asks through the leader, and hosts do not sign that answer.
+# Open: false reports of work count as progress until their leader is deposed.
 # Breaks: E5, I2
 # Slow: it waits for longer than a drain's 2 minutes.
 

@@ -4,7 +4,7 @@ so those that its move has brought stay in the rack's index. Another tenant's gu
 moves afterwards, and finds them all. Control: `bank` is isolated before the drain."""
 
 # Open: a guest that `virsh metadata` isolates after its move shares its pages until the drain ends.
-# Breaks: E16 M6
+# Breaks: E16
 
 import os
 

@@ -235,6 +235,12 @@ Authority Authority::create(const Path& directory) {
   if (holds_authority(directory)) {
     throw Error(Error::kConflict, "{} already holds an authority", directory.string());
   }
+  for (const char* name : {"ca.pem", "control-ca.pem", "revoked.pem"}) {
+    if (std::filesystem::exists(directory / name)) {
+      throw Error(Error::kConflict, "{} has another authority's {}; choose a new folder",
+                  directory.string(), name);
+    }
+  }
   std::filesystem::create_directories(directory);
   const Signer root = make_signer(directory, "ca", nullptr);
   make_signer(directory, "control-ca", &root);

@@ -22,6 +22,12 @@ def test_a_scenario_too_large_for_this_machine(lab):
     assert "of memory" in execute("gangway-lab", "run", file, status=1).stderr
 
 
+def test_a_new_authority_replaces_no_file_of_a_hosts_own(tmp_path):
+    (trusted := tmp_path / "ca.pem").write_text("the fleet's")
+    assert "ca.pem" in execute("gangway", "certs", "init", tmp_path, status=1).stderr
+    assert trusted.read_text() == "the fleet's" and list(tmp_path.iterdir()) == [trusted]
+
+
 def test_bad_commands_and_configurations_harm_no_guest(lab):
     lab.up(scenario(vms(count=2)))
     for arguments, named in (

@@ -1,10 +1,11 @@
-"""As the pause begins, the source's QEMU has to share a tenth of a core with much other work. Nothing fails,
+"""As the pause begins, the source's QEMU has to share a hundredth of a core with more urgent work. Nothing fails,
 and yet the guest stands still for longer than the limit. With `control` there is no other work.
 """
 
 # Open: cancelling a pause takes the same cores as finishing it.
 # Breaks: C3
 
+import os
 import subprocess
 
 from rounds_lab import CONTROL
@@ -26,21 +27,23 @@ def case(lab, fleet):
     )
     work = [subprocess.Popen(SPIN, stdin=subprocess.PIPE) for _ in range(0 if CONTROL else 64)]
     try:
-        group.limit_cores(0.1)
+        group.limit_cores(0.01)
         for each in work:
             group.add(each.pid)
             each.stdin.close()
-        with as_the_pause_begins(lab, "web", lambda: lab.start_drain("r01", max_pause="2s")):
+        with as_the_pause_begins(lab, "web", lambda: lab.start_drain("r01", max_pause="1s")):
             before = len(lab.log("web"))
             group.add(qemu)
-        has_run = soon(lambda: any(e["event"] == "resume" for e in lab.log("web")[before:]), 3)
+            for thread in os.listdir(f"/proc/{qemu}/task"):
+                os.sched_setscheduler(int(thread), os.SCHED_IDLE, os.sched_param(0))
+        has_run = soon(lambda: any(e["event"] == "resume" for e in lab.log("web")[before:]), 1.5)
     finally:
         for each in work:
             each.kill()
         group.limit_cores(None)
         for each in work:
             each.wait()
-    return not has_run, f"under a limit of 2 s, the guest ran again within 3 s: {bool(has_run)}"
+    return not has_run, f"under a limit of 1 s, the guest ran again within 1.5 s: {bool(has_run)}"
 
 
 run(case, hosts=(1, 1))

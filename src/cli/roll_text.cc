@@ -40,7 +40,9 @@ size_t count_done(const Roll& roll) {
 std::string what_next(const Roll& roll) {
   std::vector<std::string> cordoned;
   for (const Roll::Rack& rack : roll.racks()) {
-    if (rack.step() > Roll::Rack::WAITING && rack.step() < Roll::Rack::RETURNING)
+    if (rack.step() > Roll::Rack::WAITING &&
+        (rack.step() < Roll::Rack::RETURNING ||
+         (rack.step() == Roll::Rack::RETURNING && !rack.boots().empty())))
       cordoned.push_back(rack.name());
   }
   std::string text;

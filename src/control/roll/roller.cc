@@ -19,6 +19,10 @@ using api::Roll;
 constexpr Duration kPatience = 2min;
 constexpr Duration kSaveInterval = 10s;  // of a step's length, which must outlast its client
 
+bool needs_check(const Roll::Rack& rack) {
+  return rack.step() == Roll::Rack::CHECKING || ledger::awaits_hosts(rack);
+}
+
 }  // namespace
 
 const Roll& stored_roll(const Records& records, const std::string& id) {
@@ -37,6 +41,8 @@ Task<> Roller::take_over(api::RollRequest request) {
   for (const auto* names : {&request.ran(), &request.rerun()}) {
     for (const std::string& name : *names) {
       if (rack_named(name).step() == Rack::RUNNING) continue;
+      const bool is_handover = names == &request.ran() && roll_.started_by() != actor_;
+      if (is_handover && needs_check(rack_named(name))) continue;
       throw Error(Error::kInvalid, "the command of {} is not in doubt; leave that option out",
                   name);
     }
@@ -57,13 +63,12 @@ Task<> Roller::take_over(api::RollRequest request) {
       boot.set_must_end(ledger::must_end(roll_, boot) || (has_run && request.await_reboot()));
     }
     if (rack.step() == Rack::RUNNING) co_await note_shutdowns(cluster_, rack);
-    const bool has_failed = !rack.failure().empty();
-    if (has(request.ran(), rack.name()) || rack.step() == Rack::CHECKING) {
+    if (has(request.ran(), rack.name()) || needs_check(rack)) {
       set_step(rack, Rack::BOOTING);
     } else if (rack.step() == Rack::DRAINED || rack.step() == Rack::RUNNING) {
       check_may_run_again(cluster_.records, roll_, rack, request);
       set_step(rack, Rack::DRAINING);  // guests may have come since
-    } else if (has_failed || rack.step() == Rack::BOOTING) {
+    } else if (!rack.failure().empty()) {
       set_step(rack, rack.step());
     }
   }

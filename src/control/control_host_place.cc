@@ -84,6 +84,26 @@ std::string why_rack_is_split(const Records& records, const proto::DrainRecord& 
   return "";
 }
 
+std::string why_cordon_is_split(const Records& records, const proto::DrainRecord& drain) {
+  std::map<std::string, std::string> closed;
+  for (const auto& [rack, hosts] : records.racks()) {
+    if (records.place(rack).cordoned() && !has(drain.targets(), rack))
+      closed[rack_key(rack)] = rack;
+  }
+  for (const auto& [rack, hosts] : records.racks()) {
+    const auto same = closed.find(rack_key(rack));
+    const auto is_open = [&](const std::string& host) {
+      return !records.cordoned(host) && !records.covers(drain, host);
+    };
+    if (same == closed.end() || std::ranges::none_of(hosts, is_open)) continue;
+    return fmt::format(
+        "{0} is cordoned, but guests could enter it as {1}; run `gangway cordon {1}`, or issue "
+        "their hosts' certificates with one --rack",
+        same->second, rack);
+  }
+  return "";
+}
+
 bool is_known_place(const Records& records, const std::string& rack) {
   const auto is_meant = [&](const auto& each) { return may_be_one_rack(each.first, rack); };
   if (rack.empty()) return false;

@@ -10,6 +10,8 @@ bool may_be_one_rack(std::string_view one, std::string_view other);
 // Names a host that the drain leaves out, although its rack is one of the drain's in another
 // spelling. Empty if there is none.
 std::string why_rack_is_split(const Records& records, const proto::DrainRecord& drain);
+// Names a cordoned rack that the drain's guests could enter by another spelling, or is empty.
+std::string why_cordon_is_split(const Records& records, const proto::DrainRecord& drain);
 
 // A control host's `rack`, if the rack in which it stands has no host for guests.
 inline constexpr char kOutside[] = "outside";

@@ -157,8 +157,9 @@ void check_rack(const Records& records, const std::string& rack) {
 }
 
 void check_racks_are_whole(const Records& records, const proto::DrainRecord& drain) {
-  if (const std::string why = why_rack_is_split(records, drain); !why.empty())
-    throw Error(Error::kConflict, "{}", why);
+  std::string why = why_rack_is_split(records, drain);
+  if (why.empty()) why = why_cordon_is_split(records, drain);
+  if (!why.empty()) throw Error(Error::kConflict, "{}", why);
 }
 
 void check_place(const Records& records, const std::string& place) {

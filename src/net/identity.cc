@@ -76,7 +76,7 @@ Identity identity_in(const X509* certificate, const STACK_OF(X509) * chain = nul
 Identity own_identity(SSL_CTX* context) {
   X509* own = SSL_CTX_get0_certificate(context);
   STACK_OF(X509)* shown = nullptr;
-  SSL_CTX_get0_chain_certs(context, &shown);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&shown));
   const std::shared_ptr<STACK_OF(X509)> chain(
       X509_build_chain(own, shown, SSL_CTX_get_cert_store(context), 1, nullptr, nullptr),
       [](auto* all) { sk_X509_pop_free(all, X509_free); });

@@ -34,7 +34,7 @@ std::string chain_and_key_in(SSL_CTX* context) {
     if (result != 1) throw Error(Error::kFailed, "copying the certificate for etcd failed");
   };
   STACK_OF(X509)* above = nullptr;
-  SSL_CTX_get0_chain_certs(context, &above);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&above));
   require(PEM_write_bio_X509(output.get(), SSL_CTX_get0_certificate(context)));
   for (int i = 0; i < sk_X509_num(above); ++i)
     require(PEM_write_bio_X509(output.get(), sk_X509_value(above, i)));

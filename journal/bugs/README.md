@@ -15,11 +15,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A move commits with a blank TPM](move-commits-with-a-blank-tpm.md)
 - [A source that is late never checks its paused copy](late-source-skips-its-check.md)
 - [Finding the names of RAM blocks fails with "Bad address"](ram-block-names-fail-on-a-shrunk-heap.md)
+- [KSM that is started and undone in one move goes unnoticed](ksm-that-is-undone-in-a-move-goes-unnoticed.md)
 - [The pages of an exchanged DIMM arrive as zeros](exchanged-dimm-arrives-as-zeros.md)
 - [UEFI variables and a TPM's answer are lost in a move](small-ram-blocks-are-never-compared.md)
 
 ## The spare copy of a move harms the real one (`arrival`)
 
+- **Open:** [A failed Prepare gives the running guest's disks to root for a moment](failed-prepare-takes-the-disk-for-a-moment.md)
 - **Partly fixed:** [A command succeeds on the source's copy while its daemon is down](command-succeeds-on-the-spare-copy.md)
 - Gone with its feature: [A nearly full disk at a destination leaves a guest that nobody can control](full-disk-orphans-an-arrival.md)
 - Gone with its feature: [A source keeps a guarded definition that is no longer needed](only-definition-keeps-its-guard.md)
@@ -37,6 +39,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A failed Prepare leaves a guest's disk to root if the daemon has died](failed-prepare-without-a-daemon-takes-the-disk.md)
 - [A latch that libvirtd begins too late stays in a domain that runs on](late-latch-is-left-in-a-running-domain.md)
 - [A libvirtd that is killed as it ends a spare copy leaves a disk read-only on its host](killed-libvirtd-leaves-the-hooks-mount.md)
+- [A move drops a serial number that is a space](blank-text-is-lost-in-a-move.md)
 - [A move drops the comments in a domain's metadata](move-drops-a-definitions-comments.md)
 - [A move goes on although its source's copy could be resumed](move-goes-on-without-its-latch.md)
 - [A note that cannot be read just now is taken for none](unreadable-note-is-taken-for-none.md)
@@ -110,7 +113,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A restart starts a guest that runs already (`doubled`)
 
 - **Open:** [A host that returns with an old disk can autostart a second copy](old-disk-autostarts-a-second-copy.md)
-- **Open:** [A rebooted host starts a domain that runs on a silent host](rebooted-host-starts-a-copy-beside-a-silent-host.md)
 - Gone with its feature: [A host with an old disk boots a second copy of a domain that has left it](old-disk-vouches-for-a-domain-that-has-left.md)
 - Gone with its feature: [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A `confirm-off` in a backup still counts, though the host has returned since](confirm-off-in-a-backup-still-counts.md)
@@ -133,7 +135,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that is lost as it takes a domain up keeps a definition that can start a second copy](host-without-a-note-keeps-a-definition.md)
 - [A host whose address answers is confirmed off](host-that-answers-is-confirmed-off.md)
 - [A lost host returns, and Gangway starts a domain there that runs elsewhere](returning-host-starts-a-second-copy.md)
+- [A rebooted host starts a domain that runs on a silent host](rebooted-host-starts-a-copy-beside-a-silent-host.md)
 - [A repeated acceptance goes by an older mark](repeated-acceptance-takes-an-older-mark.md)
+- [A second `confirm-off` accepts a host whose address answers](second-confirm-off-accepts-a-host-that-answers.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
 - [A source lets its kept definition start while the guest runs elsewhere](only-definition-loses-its-guard.md)
 - [A stranded domain that is defined on a third host seems settled](domain-defined-elsewhere-seems-settled.md)
@@ -150,6 +154,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Running control daemons hide a restored store's age](control-daemons-hide-a-restored-stores-age.md)
 - [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
 - [Two `vm settle` at once make a domain startable on two hosts](two-settles-make-a-domain-startable-twice.md)
+- [Two hosts that were lost in two moves of one domain both start it](two-returning-hosts-both-start-a-domain.md)
 - [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
 - [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
 - [`vm reboot` also lets the next restart pass a silent host](vm-reboot-opens-the-gate-for-the-next-loss.md)
@@ -212,6 +217,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After a restore, `vm settle` gives a transient domain the definition of an earlier move](settle-after-a-restore-gives-an-earlier-moves-definition.md)
 - [After a restore, `vm settle` takes the source's old TPM](restored-source-is-settled-with-an-old-tpm.md)
 - [After a restore, a settled domain gets an old TPM](settle-after-a-restore-gives-an-old-tpm.md)
+- [After a restore, a third host gets the autostart of an earlier move](third-host-gets-an-earlier-moves-autostart.md)
 - [After a restore, a third host gets the definition of an earlier move](third-host-gets-an-earlier-moves-definition.md)
 - [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An administrator's definition of an arrived domain gets an overlay back](administrators-definition-gets-an-overlay-back.md)
@@ -267,6 +273,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [Undefining a returned domain's old copy removes its latest one too](undefining-the-old-copy-removes-the-latest.md)
 - [`certs init` replaces an authority whose key is kept elsewhere](certs-init-replaces-an-authority.md)
+- [`certs init` replaces the authority that a host trusts](certs-init-replaces-a-hosts-authority.md)
 - [`gangwayd` kills a guest that is called `driver`](daemon-kills-a-guest-called-driver.md)
 - [`image prune` deletes the image of a guest whose process has just died](prune-deletes-the-image-of-a-dead-guest.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
@@ -274,6 +281,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
 - [`vm settle --all` undefines a domain's only definition](settle-all-undefines-the-only-definition.md)
 - [`vm settle` ends a guest that was suspended at its destination](settle-ends-a-guest-that-was-suspended-at-its-destination.md)
+- [`vm settle` ends a paused guest whose abort only a lost store knew](lost-abort-ends-the-paused-guest.md)
 - [`vm settle` on a destination that never ran the guest ends its only copy](settle-on-an-empty-destination-ends-the-only-copy.md)
 - [`vm settle` takes libvirt's dead entry for the guest](settle-gives-a-domain-to-a-dead-entry.md)
 
@@ -344,17 +352,22 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## The store is erased or stays down (`store`)
 
 - **Open:** [A revoked control host keeps its connection to a site's own etcd](revoked-control-host-keeps-its-connection-to-your-etcd.md)
+- **Open:** [The store keeps the definition of a deleted domain](deleted-domain-keeps-its-saved-definition.md)
+- **Open:** [Two members of the store with the same damage are believed](same-damage-on-two-members-is-believed.md)
 - Gone with its feature: [After a loss of the store, a spare copy takes its guest's record](spare-copy-takes-the-record-of-a-new-store.md)
 - [A backup of protocol 6 from the middle of a move does not open](old-backup-with-a-move-does-not-open.md)
 - [A backup starts a second copy of a guest on a host that was off](backup-restarts-a-guest-on-a-host-with-an-old-mark.md)
 - [A blackout while a learner asks for its vote can keep the store down](blackout-during-a-promotion-keeps-the-store-down.md)
 - [A certificate that only the second list revokes can still write to the store](etcd-reads-only-the-first-revocation-list.md)
+- [A certificate with a byte order mark, or without its key, stops the store](certificate-with-a-bom-stops-the-store.md)
+- [A comment in the list of revocations stops the store](list-with-a-preamble-stops-the-store.md)
 - [A control daemon behind a slow link never loads the store](slow-link-never-loads-the-store.md)
 - [A control daemon that loads the records from a damaged member keeps wrong ones](damaged-member-leaves-stale-records.md)
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
 - [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
 - [A late request of a member that has lost its turn takes a second voter from the store](late-request-of-a-rejoiner-costs-a-second-voter.md)
+- [A learner with a long log counts as a voter after a blackout](learner-with-a-long-log-counts-as-a-voter.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
 - [A member of the store that is slowed under the cap never catches up](paced-member-never-catches-up.md)
 - [A member that was paused while it rejoined votes, and its log is left out after a blackout](late-rejoiner-votes-and-its-log-is-left-out.md)
@@ -385,10 +398,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A host that has been taken over harms others (`hostile`)
 
 - **Open:** [A host that no coordinator reaches keeps an isolated guest's staged pages](unreached-host-keeps-an-isolated-guests-staged-pages.md)
-- **Open:** [A hostile leader keeps a drain open with false progress](leader-reports-false-progress.md)
-- **Open:** [A hostile leader stalls its rack's stagings and repairs](leader-stalls-stagings-and-repairs.md)
+- **Partly fixed:** [A guest that is isolated after its move shares its pages until the drain ends](moved-pages-stay-shared-after-isolation.md)
 - **Partly fixed:** [A host can test whether a neighbour has a page that it has guessed](host-tests-a-guessed-page.md)
 - **Partly fixed:** [A host that has been taken over stalls its own rack's drain](host-stalls-its-own-racks-drain.md)
+- **Partly fixed:** [A hostile leader keeps a drain open with false progress](leader-reports-false-progress.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
 - [64 silent connections end an administrator's handshake](silent-connections-shut-the-api-off.md)
 - [A `revoked.pem` that is cut off in its second list readmits that list's names](cut-off-list-readmits-revoked-names.md)
@@ -418,6 +431,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
 - [A hostile host's transient domain becomes its new host's own if it is taken up again](hostile-transient-domain-becomes-native.md)
 - [A hostile host's transient domain is restarted unchecked by the host that it has come to](hostile-transient-domain-counts-as-the-hosts-own.md)
+- [A hostile leader stalls its rack's stagings and repairs](leader-stalls-stagings-and-repairs.md)
 - [A hostile source makes a file writable that its domain may only read](followed-disk-makes-a-read-only-file-writable.md)
 - [A list of revocations that fails to load once is never read again](failed-revocation-list-is-not-read-again.md)
 - [A namesake with a chosen UUID hides a domain from its drain](namesake-hides-a-domain-from-its-drain.md)
@@ -462,12 +476,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A false "safe to switch off" (`safe`)
 
-- **Open:** [A roll reopens a rack whose host fell silent in its check](roll-reopens-a-rack-that-fell-silent-in-its-check.md)
-- **Open:** [A roll without `--reboots` misses a reboot that another service has queued](roll-misses-a-reboot-that-another-service-has-queued.md)
 - **Open:** [A roll's command that was stopped goes on with a stale "safe"](stopped-command-goes-on-with-a-stale-safe.md)
 - **Open:** [A store whose directories were put back is obeyed](store-that-was-put-back-is-obeyed.md)
-- **Open:** [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
 - [A backup has a silent host in its former rack, and its present rack is called safe](backup-has-a-silent-host-in-its-former-rack.md)
+- [A cancelled roll's cordon loses its owner after 20 more rolls](cancelled-rolls-cordon-loses-its-owner.md)
+- [A colleague cannot go on with a roll after a failed check](colleague-cannot-go-on-after-a-failed-check.md)
+- [A colleague's roll lifts a stopped roll's cordon](colleagues-roll-lifts-a-stopped-rolls-cordon.md)
 - [A control host in `rack01` is not counted in `r01`](control-host-in-rack01-is-not-in-r01.md)
 - [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
 - [A control host whose `rack` resembles no rack counts as outside all](control-host-in-an-unknown-rack-counts-as-outside.md)
@@ -475,17 +489,22 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain outlives `store accept`, and fills a rack that was called safe](drain-outlives-store-accept.md)
 - [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
 - [A drained host is forgotten although it runs a domain](drained-host-is-forgotten-with-a-running-domain.md)
+- [A forgotten host hides the control host on its machine](forgotten-host-hides-the-control-host-on-its-machine.md)
+- [A guest enters a safe rack by another spelling](guest-enters-a-safe-rack-by-another-spelling.md)
 - [A host for guests in `r1` is not in `r01`, and nothing warns of it](host-in-a-misspelt-rack-is-overlooked.md)
 - [A host is called safe while a later drain is to move its definitions](host-is-safe-while-its-definitions-are-to-move.md)
 - [A host is called safe while it runs a QEMU that no list has](qemu-outside-libvirts-list-is-called-safe.md)
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
 - [A host that has been forgotten is called safe](forgotten-host-is-called-safe.md)
+- [A host that has rebooted, and falls silent in a check, holds no rack](rebooted-host-that-falls-silent-in-a-check-holds-no-rack.md)
 - [A host that is off through two losses of the store ends the wait for missing hosts](mark-of-an-earlier-loss-ends-the-wait.md)
 - [A host that runs domains is forgotten, and its rack is called safe](host-with-domains-is-forgotten.md)
 - [A host that serves its guest's disk is called safe](host-that-serves-a-disk-is-called-safe.md)
+- [A host that was silent as a roll stopped holds its rack after it has returned](silent-host-holds-a-stopped-rolls-rack-for-ever.md)
 - [A host whose nova-compute is silent is called safe](nova-silent-nova-compute-is-called-safe.md)
 - [A host with an open drain's staged pages is called safe](host-with-adopted-pages-is-called-safe.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
+- [A late write to a cancelled roll gives it a later roll's cordon](old-roll-takes-over-a-later-rolls-cordon.md)
 - [A machine that the store needs is called safe if its two daemons have different addresses](machine-with-two-addresses-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
 - [A mistyped drain exits with 0, and a dry run uncordons](mistyped-command-exits-with-0.md)
@@ -495,7 +514,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A rack that the store needs is called safe if its hosts are being drained](rack-joins-a-drain-of-its-hosts.md)
 - [A rack whose command still runs gets guests, or counts for the store](rack-under-a-command-is-not-held.md)
 - [A rack with two members of the store is called safe](member-of-the-store-is-not-placed.md)
+- [A repeated roll does not check a host that rebooted after its check](roll-does-not-check-a-host-that-rebooted-after-its-check.md)
 - [A repeated roll forgets that a reboot is due](repeated-roll-forgets-that-a-reboot-is-due.md)
+- [A repeated roll gives a held rack a second command](repeated-roll-gives-a-held-rack-a-second-command.md)
+- [A repeated roll runs its command with no cordon of its own](repeated-roll-runs-its-command-without-a-cordon.md)
 - [A replaced control host hides its successor's rack](replaced-control-host-hides-its-successors-rack.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
 - [A replica that was ordered before a cordon still enters that rack](replica-enters-a-rack-after-its-cordon.md)
@@ -506,8 +528,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A roll lifts the cordon of another's drain](roll-lifts-anothers-cordon.md)
 - [A roll misses a shutdown on a control host, on a silent host, or during its check](roll-misses-a-shutdown-that-it-has-not-asked-about.md)
 - [A roll of `r01` awaits no reboot of a control host in `rack01`](roll-awaits-no-reboot-of-a-control-host-in-rack01.md)
+- [A roll reopens a rack whose host fell silent in its check](roll-reopens-a-rack-that-fell-silent-in-its-check.md)
+- [A roll that is cancelled in its check misses a reboot](roll-that-is-cancelled-in-its-check-misses-a-reboot.md)
 - [A roll with `--reboots` awaits no control host](roll-awaits-no-control-hosts-reboot.md)
+- [A roll without `--reboots` misses a reboot that another service has queued](roll-misses-a-reboot-that-another-service-has-queued.md)
 - [A second loss of the store ends the wait for the hosts of the first](second-loss-ends-the-wait-of-the-first.md)
+- [An `uncordon` in a roll's check lifts the roll's cordon](uncordon-in-a-check-lifts-the-rolls-cordon.md)
 - [An acceptance that was interrupted goes by an older mark when it is repeated](interrupted-acceptance-takes-an-older-mark.md)
 - [An accepted backup calls a rack safe in which an unknown host stands](backup-calls-an-unknown-hosts-rack-safe.md)
 - [An accepted backup repeats a drain that had ended](accepted-backup-repeats-a-drain.md)
@@ -521,6 +547,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
 - [In a fleet of domains, a backup calls a rack safe before hosts can dispute it](no-probation-in-a-fleet-of-domains.md)
 - [Marks of two restores of one backup are compared by revision](marks-of-two-restores-are-compared.md)
+- [The machine of a control host in `rack01` is called safe](host-of-a-control-daemon-in-rack01-is-called-safe.md)
 - [The machine of a member that has a DNS name is called safe](member-with-a-dns-name-is-called-safe.md)
 - [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
 - [The mark of a store that was given up outranks those of the real one](mark-of-a-store-given-up-ends-the-wait.md)
@@ -533,9 +560,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`host forget` lifts the host's cordon](forgotten-host-loses-its-cordon.md)
 - [`roll --ran` does not hold a rack whose reboot is scheduled](ran-drops-the-hold-of-a-scheduled-reboot.md)
 - [`rolls cancel` frees a rack that awaits its reboot](cancelled-roll-frees-a-rack-that-awaits-its-reboot.md)
+- [`vm settle` gives a domain to a host that a colleague was told is safe](advised-settle-fills-a-host-that-was-called-safe.md)
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A drain says nothing of a moved domain whose destination has fallen silent](drain-omits-a-domain-on-a-silent-destination.md)
 - Gone with its feature: [A backup's file keeps a domain from being restarted](idle-overlay-keeps-a-domain-down.md)
 - Gone with its feature: [A domain that is lost as it returns to its first host waits for `vm reboot`](returning-domain-waits-for-your-word.md)
 - Gone with its feature: [A domain with a transient disk stays down after a loss of power](transient-disk-keeps-a-domain-down.md)
@@ -647,6 +676,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A drain hangs, or a daemon crashes (`stalls`)
 
+- **Open:** [An overloaded host passes the limit of a pause](overloaded-host-passes-the-pause-limit.md)
 - [A call to libvirtd is never sent, and a move stalls](call-to-libvirtd-is-never-sent.md)
 - [A checkpoint that libvirt refuses keeps a move open](refused-checkpoint-keeps-a-move-open.md)
 - [A command waits for minutes on a coordinator that is stopped](command-waits-for-a-stopped-coordinator.md)
@@ -670,6 +700,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that has lost its `libvirt_uri` is never safe](host-without-libvirt-uri-signs-no-answer.md)
 - [A large reply of OpenStack's makes each coordinator lose its lease](nova-large-reply-stops-each-coordinator.md)
 - [A lock that a move leaves hangs libvirtd on NFS 3](held-lock-hangs-the-destinations-libvirtd-on-nfs3.md)
+- [A long list with a null freezes the coordinator](long-list-with-a-null-freezes-the-coordinator.md)
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [A moving guest eats its host's memory](moving-guest-eats-its-hosts-memory.md)
@@ -687,6 +718,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
 - [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
 - [An off-rack replica brings a rack a cap that is too low for it](replica-brings-too-low-a-cap.md)
+- [An optional volume of a stopped pool keeps a domain in place](stopped-pool-keeps-a-domain-in-place.md)
 - [An order that waits for a move is lost when nova-compute restarts](nova-waiting-order-is-lost-in-a-restart.md)
 - [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
 - [Another drain's work keeps a stalled drain open](another-drains-work-keeps-a-stalled-drain-open.md)
@@ -707,11 +739,11 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 - **Open:** [A `virsh suspend` during a dry run is listed as `paused`](suspend-in-a-dry-run-is-listed-as-paused.md)
 - **Open:** [A report lacks the pages of a source whose daemon has died](report-lacks-the-pages-of-a-dead-source.md)
-- **Open:** [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
 - **Open:** [Plans know neither soft server groups nor the filters of Nova's scheduler](nova-plans-lack-the-schedulers-rules.md)
 - **Open:** [The dry run accepts a pause that no domain can meet](dry-run-accepts-a-pause-that-no-domain-can-meet.md)
 - **Open:** [The dry run misses a hook's veto](dry-run-misses-a-hooks-veto.md)
 - **Open:** [The first dry run misses a refusal by the destination's QEMU](dry-run-misses-a-refusal-by-qemu.md)
+- **Open:** [The move of a dead source has statistics of zeros](dead-source-is-given-statistics-of-zeros.md)
 - **Open:** [The plan of a short drain is wrong by half](plan-of-a-short-drain-is-wrong-by-half.md)
 - Gone with its feature: [A domain that was migrated on as it arrived is down, and the list gives no reason](domain-that-is-migrated-on-is-down-without-a-reason.md)
 - Gone with its feature: [The dry run says that a domain which has left was never taken up](dry-run-blames-a-domain-that-has-left.md)
@@ -725,6 +757,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A cordon stays although all its holders have run `uncordon --return`](two-returns-each-wait-for-the-other.md)
 - [A daemon that starts while a record is unreadable never acts on that record](host-misses-a-record-that-was-unreadable.md)
+- [A dead libvirtd raises no alert under a new coordinator](dead-libvirtd-raises-no-alert-under-a-new-coordinator.md)
 - [A disk's error early in a move still becomes a suspension](disk-error-in-a-move-becomes-a-suspension.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A domain of CloudStack's is moved behind its back](cloudstack-domain-is-moved.md)
@@ -733,6 +766,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that runs twice under two names gives no alert](domain-that-runs-under-two-names-is-not-told.md)
 - [A domain whose UEFI variables are behind another user's link passes the dry run, and never moves](dry-run-misses-variables-behind-a-link.md)
 - [A drain finishes while one of its moves is open](drain-finishes-with-an-open-move.md)
+- [A drain hands a guest over beside a member of its group that has just started](drain-joins-a-member-that-started-in-mid-move.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A drain sends guests into a rack that was to be emptied](to-swallows-places.md)
 - [A drain that has finished as safe is not safe for a moment](finished-drain-is-not-safe-for-a-moment.md)
@@ -745,6 +779,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A dry run during a drain counts the images of moving guests twice](dry-run-counts-a-moving-guests-disk-twice.md)
 - [A dry run during a drain lists a move from a host to itself](dry-run-moves-a-guest-to-its-own-host.md)
 - [A dry run during a drain refuses guests that are moving, and meets any deadline](dry-run-counts-a-moving-guest-twice.md)
+- [A file's name in Latin-1 silences its host](file-name-in-latin1-silences-its-host.md)
 - [A finished drain forgets which domains it left behind](finished-drain-forgets-its-inactive-domains.md)
 - [A flag with a bad value prints "stoll"](flag-with-a-bad-value-prints-stoll.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
@@ -764,7 +799,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A microvm with autostart never moves](microvm-with-autostart-never-moves.md)
 - [A missed deadline names a cap although the hosts are the limit](deadline-names-a-cap-when-hosts-are-the-limit.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
+- [A mistyped label gets a domain shut down](mistyped-label-gets-a-domain-shut-down.md)
 - [A mistyped name leaves some domains labelled](mistyped-name-leaves-some-domains-labelled.md)
+- [A moved definition enters the rack of its group's silent member](definition-enters-the-rack-of-a-groups-silent-member.md)
 - [A namesake overwrites a saved definition, and hides a stranded domain](namesake-takes-a-saved-definition.md)
 - [A null in a list makes a request apply to all racks or guests](null-in-a-list-lifts-its-limit.md)
 - [A null in place of a list lifts its limit](null-for-a-list-lifts-its-limit.md)
@@ -797,6 +834,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A shut-off domain with its memory in MB is called no domain](decimal-memory-is-refused.md)
 - [A source logs "moved to" for a move whose outcome is unknown](source-logs-a-move-whose-outcome-is-unknown.md)
 - [A staging of 0.2.0 is called lost after the upgrade](upgraded-staging-is-called-lost.md)
+- [A staging whose log is cut short is called whole](staging-whose-log-is-cut-short-is-called-whole.md)
 - [A stopped roll is not shown, and a skipped staging is not explained](roll-is-silent-about-its-state.md)
 - [A suspended domain is refused for a false reason after a pivot](suspended-domain-is-refused-after-a-pivot.md)
 - [A suspended domain that has run is refused as one that has not](suspended-domain-that-has-run-is-refused.md)
@@ -804,10 +842,13 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
 - [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
+- [An empty filter in a URL lists every guest](empty-filter-in-a-url-lists-every-guest.md)
 - [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)
 - [An idle staging lifts a drain's `--cpu`](default-cpu-limit-replaces-a-strict-one.md)
 - [An instance with QEMU's guest agent never moves](nova-dry-run-passes-an-instance-that-never-moves.md)
+- [An intermediate that is about to expire gives no warning](expiring-intermediate-gives-no-warning.md)
+- [An invalid tenant or isolation takes a domain out of its group](invalid-label-takes-a-domain-out-of-its-group.md)
 - [An open `vm move` takes its guest again](open-move-takes-its-guest-again.md)
 - [An open tray is taken for stalled storage](open-tray-is-taken-for-stalled-storage.md)
 - [An unfinished Prepare is taken for a definition](unfinished-prepare-is-taken-for-a-definition.md)
@@ -820,6 +861,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [Of two dry runs at once, one passes an unmovable domain](two-dry-runs-pass-an-unmovable-domain.md)
 - [Starts that fail reset the timer of `GangwayGuestsDown`](failing-starts-reset-the-alert.md)
 - [The API drops the second value of a parameter](second-filter-is-dropped.md)
+- [The API's description forbids further fields in replies](openapi-forbids-further-fields-in-replies.md)
 - [The advised `vm settle` names a disk that it refuses](advised-settle-names-a-disk-that-it-refuses.md)
 - [The doctor says "ready" while an accepted backup lacks a host](doctor-overlooks-a-backups-missing-host.md)
 - [The dry run and `--deadline` ignore the limits of the drain that they would join](dry-run-ignores-the-drain-that-it-joins.md)
@@ -864,6 +906,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`vm definition` prints a renamed domain's XML under its old name](definition-of-a-renamed-namesake.md)
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
 - [`vm label --isolated` succeeds, and leaves invalid labels](label-succeeds-and-stays-invalid.md)
+- [`vm label --shared --isolated` shares a guest's pages](shared-and-isolated-together-mean-shared.md)
 - [`vm list` with an empty group or tenant lists every guest](empty-filter-lists-every-guest.md)
 - [`vm move` joins a drain that has finished with its guest](move-joins-a-drain-that-has-finished-with-its-guest.md)
 - [`vm move` says that a guest which it has moved "was not moved"](moved-guest-is-called-not-moved.md)
@@ -875,9 +918,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The cap is passed (`cap`)
 
-- **Open:** [A frozen daemon's bytes pass a new leader's cap](frozen-senders-bytes-pass-a-new-leaders-cap.md)
 - **Open:** [A member of a site's own etcd catches up past the cap](own-etcd-catches-up-past-the-cap.md)
-- **Open:** [A store that has grown passes a cap by itself](grown-store-alone-passes-the-cap.md)
 - [A cancelled drain waits without saying why, and its cap cannot be raised](cancelled-drain-waits-in-silence-under-its-cap.md)
 - [A control host that does not answer keeps a host from asking the others](silent-control-host-holds-a-hosts-share.md)
 - [A control host that restarts reads the whole store past its rack's cap](restart-reads-the-store-past-the-cap.md)
@@ -885,6 +926,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain enters a rack that cannot keep its cap](drain-enters-a-rack-that-cannot-keep-its-cap.md)
 - [A drain goes on under a cap that the store has outgrown](drain-goes-on-under-an-outgrown-cap.md)
 - [A frozen daemon's bytes outlast the room that is left for them](frozen-senders-bytes-outlast-their-room.md)
+- [A frozen daemon's bytes pass a new leader's cap](frozen-senders-bytes-pass-a-new-leaders-cap.md)
 - [A large reply of OpenStack's passes the cap](nova-replies-pass-the-cap.md)
 - [A long request to the ledger leaves faster than its grant allows](long-request-passes-its-grant.md)
 - [A lost guest is restored on a cordoned host](restore-enters-a-cordoned-host.md)
@@ -894,7 +936,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A new leader grants a full second beside bytes that still wait in a socket](new-leader-misses-bytes-in-a-socket.md)
 - [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
 - [A repeated `stage` acknowledges a lower cap that no rack has yet](repeated-stage-acknowledges-a-cap-that-no-rack-has.md)
+- [A store that has grown passes a cap by itself](grown-store-alone-passes-the-cap.md)
 - [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
+- [Another spelling of its rack frees a control host from the cap](control-host-in-another-spelling-passes-the-cap.md)
 - [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
 - [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
 - [Nova migrates an instance by itself if it acts late on Gangway's request](nova-late-request-passes-the-cap.md)
@@ -903,7 +947,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Pages cross twice (`resends`)
 
-- **Open:** [Large option ROMs cross with each domain](large-option-roms-cross-with-each-domain.md)
 - [A cancelled drain drops the pages that are on their way after 6 s](cancelled-drain-drops-pages-after-6-seconds.md)
 - [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A domain's small RAM blocks cross with each domain](small-ram-blocks-cross-with-each-domain.md)
@@ -914,6 +957,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
 - [An off-rack replica sends pages that its new rack already has](off-rack-replica-sends-pages-that-the-rack-has.md)
 - [Isolating a staged domain makes its neighbours' pages cross twice](label-makes-staged-pages-seem-damaged.md)
+- [Large option ROMs cross with each domain](large-option-roms-cross-with-each-domain.md)
 - [Off-rack replicas of two logs repeat each other's pages](off-rack-replicas-repeat-each-others-pages.md)
 - [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)
 - [Pages are pulled again when their instance dies](pages-are-pulled-again-after-their-instance-dies.md)
@@ -936,6 +980,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [The simulator expects a dispute from a host whose disk is dead](simulator-expects-a-dispute-from-a-dead-disk.md)
 - [The simulator fills an uplink only by chance](simulator-fills-an-uplink-only-by-chance.md)
 - [The simulator misses a throttle that outlasts its move](simulator-misses-a-throttle-that-stays.md)
+- [The test of a live upgrade takes a host that was confirmed off for a silent one](live-upgrade-test-takes-a-confirmed-host-for-silent.md)
 - [ThreadSanitizer's build crashes as it starts](thread-sanitizers-build-crashes-as-it-starts.md)
 - [Two domains of the lab share one macvtap, and the KVM campaign hangs](labs-domains-share-one-macvtap.md)
 - [`gangwayd leave` fails although it has given the domain back](leave-fails-although-it-gave-the-domain-back.md)

@@ -40,7 +40,9 @@ std::string why_others_may_switch_off(const Records& records, const std::string&
   std::string why = why_going_down(records, records.rack_of(host));
   if (!why.empty() || !records.may_be_switched_off(host)) return why;
   for (const std::string& place : {host, records.rack_of(host)}) {
-    const auto others = ledger::other_holders(records.place(place), holder);
+    auto others = ledger::other_holders(records.place(place), holder);
+    const std::string owner = owner_of_rolls_cordon(records, place);
+    if (!owner.empty() && owner != holder) others.insert(owner);
     if (others.empty()) continue;
     return fmt::format(
         "no definition can enter or leave {0}, since {1} may be switching it off; they "

@@ -16,8 +16,23 @@ Each cloud had six cores, and each case ran once. `faults.py` had the seed 0.
 
 ## Each operation
 
-`tests/nova/operations.py` gives 15 operations to 15 instances, in 15 cases. **None of these has passed yet.** One ran to its end, on 9.0: the orders waited in Nova's completion, and both sources' nova-compute was killed.
-The new processes passed all 11 waiting orders on. Eleven operations ended as the test demanded. Four did not, and the test was changed for them, but has not run since.
+`tests/nova/operations.py` gives 15 operations to 15 instances, in 15 cases. **It has never passed whole.** All runs had libvirt 9.0.
+
+| cases | code | result |
+|---|---|---|
+| the five of `completing`, `preparing-None-None`, `preparing-nova-compute-source` | before d11deaae | passed |
+| `preparing-nova-compute-dest` | the same | failed: [an instance went to ERROR](bugs/nova-move-overtakes-an-order.md) |
+| the same | d11deaae | failed: a port's attachment timed out behind the lost preparation, and took effect later |
+| the same | d11deaae, with a destination that reports its restart | passed |
+| `preparing-gangwayd-source` | d11deaae | passed |
+| `preparing-gangwayd-dest` | d11deaae | failed: an unshelving hung on a host where a rollback had left its port plugged |
+| the five of `afterwards` | | none has run to its end |
+
+`test_nova.py` passed on d11deaae. None of the review's 14 scripts has run on it.
+A port that was deleted during a preparation left its running instance neither ACTIVE nor moved. That was seen once, and is not fixed.
+
+In the first run of all, the orders waited in Nova's completion, and both sources' nova-compute was killed.
+The new processes passed all 11 waiting orders on. Eleven operations ended as the test demanded. Four did not, and the test was changed for them.
 
 | operation | what was seen | cause | change |
 |---|---|---|---|

@@ -241,7 +241,9 @@ void Reconciler::judge_leaders() {
   }
   bool has_work = !drains_.empty();
   for (const auto& [id, stager] : stagers_) {
-    has_work |= stager->is_at_work();
+    if (!stager->is_at_work()) continue;
+    has_work = true;
+    for (const auto& [other_id, other] : stagers_) stager->watchdog().allow_for(other->watchdog());
     if (stager->watchdog().stalled_for() >= LeaderCase::kPatience)
       leader_judge_.note_stall(stager->watchdog().stalled_for(),
                                stager->watchdog().working_racks());

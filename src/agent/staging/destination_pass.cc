@@ -114,6 +114,7 @@ Task<> DestinationPass::check_neighbours() {
 }
 
 Task<> DestinationPass::finish() {
+  staged_.introduce(log_, *guest_);  // a guest of zeros has had no offer
   co_await sync();
   guest_->losses_seen = losses_at_start_;
 }

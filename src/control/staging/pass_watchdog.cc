@@ -14,10 +14,18 @@ void PassWatchdog::restart() {
   results_.restart(now());
 }
 
+void PassWatchdog::allow_for(const PassWatchdog& other) {
+  const auto is_ours = [&](const std::string& rack) { return work_.racks.contains(rack); };
+  if (work_.bytes == 0 && other.work_.bytes > 0 && std::ranges::any_of(other.work_.racks, is_ours))
+    restart();
+}
+
 void PassWatchdog::step(const proto::DrainRecord& staging, const Passes& passes) {
   if (staging.state() == proto::DrainRecord::PAUSED || passes.empty() ||
-      !passes.yields_to().empty())
+      !passes.yields_to().empty()) {
+    work_ = {};
     return restart();
+  }
   if (now() < next_look_) return;
   next_look_ = now() + kLookInterval;
 

@@ -12,6 +12,8 @@ class PassWatchdog {
   explicit PassWatchdog(ClusterView& cluster) : cluster_(cluster) {}
 
   void restart();  // after a result
+  // Restarts the clocks if these passes may be queued behind the other's, whose clocks then count.
+  void allow_for(const PassWatchdog& other);
   void step(const proto::DrainRecord& staging, const Passes& passes);
 
   Duration stalled_for() const;  // as LeaderJudge is to see it

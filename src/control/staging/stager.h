@@ -19,7 +19,7 @@ class Stager : public std::enable_shared_from_this<Stager> {
   void step(std::map<std::string, RackSpec>& specs);  // after the drains have added theirs
   bool is_over() const;
   bool is_at_work() const;  // it is open, and its round has not ended
-  const PassWatchdog& watchdog() const { return watchdog_; }
+  PassWatchdog& watchdog() { return watchdog_; }
   bool awaits_holders() const { return holders_.is_awaited(record().staging()); }
 
   api::Drain progress() const;

@@ -28,6 +28,7 @@ from .gate import Gate
 from .notes import Notes
 from .orders import WaitingOrders
 from .ports import free_ports
+from .preparations import Preparations
 from .records import Records, settle
 
 CONF.register_opt(
@@ -97,6 +98,7 @@ class Driver(LibvirtDriver):  # type: ignore[misc]
         gate = Gate(
             manager, agent, self._is_moving, self._end_moves, self._refuse_to_leave, waiting
         )
+        Preparations(manager).install()
         gate.install()
         self._busy = gate.busy
         self._admission.guard_arrivals()

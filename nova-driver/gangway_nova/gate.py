@@ -16,6 +16,7 @@ from nova.compute.manager import ComputeManager
 
 from . import entries, events, history, peers
 from .agent import Agent, AgentError, persist
+from .departure import logging_failure
 from .orders import Order, WaitingOrders
 from .records import Records, settle
 
@@ -55,6 +56,7 @@ class Gate:
         # Driver checks for resize_instance, since Nova rolls that back only from within.
         self._guard("resize_instance", self._begin_cold_migration)
         self._guard("prep_snapshot_based_resize_at_source", self._leave_cell)
+        self._guard("unshelve_instance", self._unshelve)
 
     def take_up(self, note: str, order: Order) -> None:
         """For an order that was waiting when nova-compute stopped."""
@@ -172,6 +174,14 @@ class Gate:
             f"write off {migration}",
             lambda: settle(self.manager, instance.uuid, migration, "error"),
         )
+
+    def _unshelve(self, order: _Order, instance: objects.Instance) -> Any:
+        """A rollback leaves ports plugged. Neutron would report them before Nova waits for that."""
+        driver = self.manager.driver
+        with logging_failure(f"unplug the old ports of {instance.uuid}"):
+            if instance.uuid not in driver.list_instance_uuids():
+                driver.unplug_vifs(instance, instance.get_network_info())
+        return order.carry_out()
 
     def _leave_cell(self, order: _Order, instance: objects.Instance) -> Any:
         self.refuse_second_copy(instance)

@@ -157,6 +157,16 @@ def test_an_instances_own_host_is_neither_prepared_nor_rolled_back(nova):
             assert getattr(nova.own, name).called == (host == "there")
 
 
+@pytest.mark.parametrize("is_here", [False, True])
+def test_an_unshelving_first_unplugs_what_a_rollback_has_left(nova, is_here):
+    nova.start()
+    nova.domains *= is_here
+    nova.own.reset_mock()
+    nova.manager.unshelve_instance(nova.context, instance=nova.change(host=None))
+    calls = [call[0] for call in nova.own.mock_calls]
+    assert calls == ["unplug_vifs", "unshelve_instance"][is_here:]
+
+
 def test_a_migration_that_has_ended_needs_no_gangwayd(nova):
     nova.start_with_note(nova.migration("running"))
     nova.gangwayd = {"wait": {"state": "stayed"}}

@@ -115,6 +115,36 @@ def test_gangways_request_never_becomes_novas_own_migration(nova, monkeypatch, p
     assert is_novas or (nova.status(migration), nova.instance().task_state) == ("failed", None)
 
 
+# ---- A preparation that its destination has lost
+
+GANGWAYS = "req-67616e67-7761-8079-8000-0123456789ab"
+
+
+def test_a_restarted_destination_disowns_only_the_preparation_that_was_under_way(nova):
+    instance, lost = nova.change(host="there"), nova.migration("preparing", "there", "here")
+    nova.start()
+    nova.queue.cast.assert_called_once_with(ANY, ANY, uuid=nova.uuid, migration=lost.uuid)
+    nova.manager.pre_live_migration(nova.context, instance=instance)  # Nova's own
+    nova.context.global_request_id = GANGWAYS
+    with pytest.raises(Exception, match="has restarted"):
+        nova.manager.pre_live_migration(nova.context, instance=instance)
+    nova.migration("preparing", "there", "here")
+    nova.manager.pre_live_migration(nova.context, instance=instance)
+
+
+@pytest.mark.parametrize("status, gives_up", [("preparing", True), ("error", False)])
+def test_a_source_stops_waiting_for_a_lost_preparation(nova, monkeypatch, status, gives_up):
+    def notify_first(ask):
+        nova.manager.gangway_preparation_is_lost(nova.context, nova.uuid, migration.uuid)
+        ask()
+
+    nova.start()
+    migration, nova.context.global_request_id = nova.migration(status), GANGWAYS
+    monkeypatch.setattr("nova.utils.spawn", notify_first)
+    call = in_background(nova.own.compute_rpcapi.pre_live_migration, nova.context, nova.instance())
+    assert ("has restarted" in str(call.exception(PATIENCE))) == gives_up
+
+
 # ---- A port that outlives its instance
 
 

@@ -32,7 +32,7 @@ OF_MANAGER = [*entries.ORDERS, *entries.CALLS, *entries.UNDOINGS, *entries.BEGIN
 OF_MANAGER += """
     _init_instance _do_live_migration _post_live_migration _rollback_live_migration
     _get_instance_block_device_info network_api volume_api reportclient compute_rpcapi rt
-    external_instance_event
+    external_instance_event unshelve_instance
 """.split()
 
 CONF([], default_config_files=[])

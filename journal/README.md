@@ -159,6 +159,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [campaigns-of-protocol-8.md](campaigns-of-protocol-8.md) | The long campaigns on protocol 8 |
 | [record-of-stagings-and-rolls.md](record-of-stagings-and-rolls.md) | The record of stagings and rolls, against each promise |
 | [review-of-the-tests-of-cordons.md](review-of-the-tests-of-cordons.md) | Are the changed tests of cordons, rolls and the store as strict as before? |
+| [review-of-the-last-changed-tests.md](review-of-the-last-changed-tests.md) | Are the last changed tests as strict as before? |
 | [review-of-the-tests-of-moves.md](review-of-the-tests-of-moves.md) | Review of the changed tests of moves |
 | [review-of-the-tests-of-recovery.md](review-of-the-tests-of-recovery.md) | Review of the tests that changed with the recovery from a lost host |
 | [review-of-loosened-tests.md](review-of-loosened-tests.md) | Which tests and promises are still weaker than they were? |

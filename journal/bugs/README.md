@@ -253,6 +253,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A returning source destroys a deleted domain whose name has a new record](namesake-gets-a-deleted-domain-destroyed.md)
 - [A returning source destroys a running domain whose record was deleted](returning-source-destroys-a-deleted-domain.md)
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
+- [A source that returns detaches a volume that its old guest is using](nova-returned-source-detaches-a-volume-in-use.md)
 - [A source that returns with an empty disk takes a domain's last definition](source-with-an-empty-disk-takes-the-last-definition.md)
 - [A source undefines a domain because a third host lists it](sighting-takes-a-domain-from-its-source.md)
 - [A transient domain's TPM is deleted with its source's copy](transient-tpm-is-deleted.md)
@@ -307,7 +308,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A guest that goes to sleep just before its pause is killed](guest-that-sleeps-before-its-pause-is-killed.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
 - [A guest that powers off to restart just before its pause is killed](guest-that-powers-off-to-restart-is-killed.md)
+- [A move that overtakes the detachment of a port puts its instance in ERROR](nova-move-overtakes-an-order.md)
 - [A port keeps an inactive binding if its instance is deleted in mid-move](nova-port-keeps-an-inactive-binding.md)
+- [A port that is deleted during a move stays in the guest, which never moves again](nova-deleted-port-stays-in-a-moved-guest.md)
 - [A refused cold migration keeps its share in Placement](nova-refused-cold-migration-keeps-its-allocation.md)
 - [A running guest arrives paused](running-guest-arrives-paused.md)
 - [A second live migration takes a moved guest's port and volume](nova-second-live-migration-takes-port-and-volume.md)
@@ -560,6 +563,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`host forget` lifts the host's cordon](forgotten-host-loses-its-cordon.md)
 - [`roll --ran` does not hold a rack whose reboot is scheduled](ran-drops-the-hold-of-a-scheduled-reboot.md)
 - [`rolls cancel` frees a rack that awaits its reboot](cancelled-roll-frees-a-rack-that-awaits-its-reboot.md)
+- [`vm settle` fills the rack of a colleague's stopped roll](settle-fills-the-rack-of-a-colleagues-stopped-roll.md)
 - [`vm settle` gives a domain to a host that a colleague was told is safe](advised-settle-fills-a-host-that-was-called-safe.md)
 
 ## A lost guest stays down, or is called running (`down`)
@@ -634,6 +638,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [An instance that `confirm-off` returns can never be started](nova-returned-instance-can-never-be-started.md)
 - [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
+- [An unshelving hangs on a host that a move had prepared in vain](nova-unshelving-hangs-on-a-rolled-back-destination.md)
 - [Backups of one disk push another's committed overlay off the list](busy-disk-pushes-an-idle-overlay-off-the-list.md)
 - [Deleted overlays push a kept one off the list of idle overlays](deleted-overlays-crowd-the-list.md)
 - [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
@@ -704,6 +709,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A mirror with room refuses an honest log](mirror-refuses-an-honest-log.md)
 - [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
 - [A moving guest eats its host's memory](moving-guest-eats-its-hosts-memory.md)
+- [A port's attachment times out behind a preparation that its destination has lost](nova-lost-preparation-holds-orders-up.md)
 - [A rack stops once 257 drains are open](rack-stops-with-too-many-open-drains.md)
 - [A rebuild and a move wait for each other](nova-rebuild-in-a-move-hangs-for-ever.md)
 - [A restart in a failed preparation's rollback leaves a binding and an attachment](nova-restart-in-a-rollback-leaves-the-records.md)
@@ -713,6 +719,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A source whose migration was archived is never safe again](nova-returned-source-is-never-safe-again.md)
 - [A staged drain aborts at the least `daemon_memory`](staged-drain-aborts-at-the-least-daemon-memory.md)
 - [A staging takes memory outside its budget](staging-takes-memory-outside-its-budget.md)
+- [A staging that is queued behind another deposes honest leaders](queued-staging-deposes-honest-leaders.md)
 - [A stalled drain never gives up while domains come and go](short-lived-domains-keep-a-drain-running.md)
 - [A stalled drain outlasts its 2 minutes while coordinators change](stall-begins-again-with-each-coordinator.md)
 - [A suspend or reboot that waits for a move keeps its task if nova-compute restarts](nova-waiting-suspend-keeps-its-task.md)
@@ -842,6 +849,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After `virsh migrate --dname`, the old name stays in the list](old-name-of-a-migrated-domain-stays-listed.md)
 - [After a lost reply, `drain --report` has no moves, and `image prune` counts none](repeated-request-reports-nothing.md)
 - [After a lost reply, a command that had joined a drain reports no moves](repeated-request-that-joined-reports-nothing.md)
+- [After a restart, a staged guest of zeros is said to have lost pages](restart-calls-a-guest-of-zeros-lost.md)
 - [An empty filter in a URL lists every guest](empty-filter-in-a-url-lists-every-guest.md)
 - [An event that is written late is missed by a follower](late-event-is-missed-by-a-follower.md)
 - [An export that has outlasted `--timeout` is not tried again](long-export-is-not-tried-again.md)

@@ -45,7 +45,7 @@ def case(lab):
     wait_for(lambda: "vm settle db" in site.gangway("vm", "list").stdout)
     site.show("status")
     site.show("vm", "list")
-    if site.show("vm", "settle", "db", "--on", SOURCE).returncode != 0:
+    if site.show("vm", "settle", "db", "--on", SOURCE, "--discard").returncode != 0:
         return "`vm settle` refuses"
     fleet.domain(SOURCE, "db").create()
     raise Bug(f"`vm settle` had no doubt, and db runs twice: {states()}")

@@ -32,6 +32,8 @@ class Promotion {
     co_await cluster.put("caught-up", kMark);
     member_ = std::make_unique<Member>(
         settings_, net::parse_address(address_of(cluster.members().at("c2"), Port::kPeers)));
+    net::Credentials credentials(settings_.tls);
+    member_->use_certificate_of(credentials);
     const Path database = member_->files().etcd() / "member/snap/db";
     while (!exists(database) || read_file(database).find(kMark) == std::string::npos) {
       if (!member_->running()) member_->start_empty(cluster.members(), std::nullopt);
